@@ -17,7 +17,8 @@ class Options:
     has_apparmor: bool = True
     settings: list[str] = field(default_factory=list)  # TOML lines for [settings].
     has_datastores: bool = True
-    has_volume_groups: bool = False  # iSCSI: each disk is a linear volume on its logical unit.
+    has_one_unit: bool = False  # iSCSI: the disks and the slots are linear volumes of one unit.
+    uses_chap: bool = False  # iSCSI: mutual CHAP, with other secrets for each host.
     # iSCSI: the units get another vendor's id, and trust_abort. LIO still aborts nothing.
     trusts_abort: bool = False
     nfs_lease_s: int = 90

@@ -19,6 +19,7 @@ SERVER = Machine("storage", 9)
 DISK_SIZE = 16 << 20
 SPARE_DISK = "spare"  # No VM has it at first.
 _PROBE_DISK = "probe"
+_SLOT_VOLUME = "slots"
 
 
 class Storage(ABC):
@@ -94,34 +95,60 @@ class NfsStorage(Storage):
 
 
 class IscsiStorage(Storage):
-    """One LIO target with a LUN for each disk, and two paths from each host."""
+    """One LIO target, and two paths from each host. Each disk has a LUN, and so have the slots.
+
+    With has_one_unit, they are linear volumes of one LUN, and each portal has its own group.
+    """
 
     probe_paths = [f"/dev/mapper/{_PROBE_DISK}"]
     _NAME_PREFIX = "iqn.2027-01.test.example"
-    _PORTALS = [get_address(network, SERVER.index) for network in STORAGE_NETWORKS]
+    TARGET = f"{_NAME_PREFIX}:vms"
+    PORTALS = [get_address(network, SERVER.index) for network in STORAGE_NETWORKS]
+    CHAP_PATH = "/etc/qfence/iscsi-chap.toml"
+
+    @classmethod
+    def get_initiator_name(cls, host: Machine) -> str:
+        return f"{cls._NAME_PREFIX}:{host.name}"
 
     def start_server(self, disk_directory: Path, image_directory: Path,
                      work_directory: Path) -> None:
+        if self.options.has_one_unit:
+            contents = [(disk_directory / name).read_bytes() for name in self.disk_names]
+            (disk_directory / "vms").write_bytes(b"".join(contents) + bytes(DISK_SIZE))
+            for name in self.disk_names:
+                (disk_directory / name).unlink()
         _boot_server(disk_directory, image_directory, work_directory)
-        # LIO stores persistent reservations in the subdirectory pr of its dbroot.
-        SERVER.run_script("mkdir -p /var/target/pr /etc/rtslib-fb-target/pr; python3", f"""
+        acls = {self.get_initiator_name(host): self._get_secrets(host) for host in self.hosts}
+        groups = ([[portal] for portal in self.PORTALS] if self.options.has_one_unit
+                  else [self.PORTALS])
+        # LIO stores persistent reservations in the subdirectory pr of its dbroot. The slots' own
+        # unit is on another file system, so that a scenario can hold the writes of the others.
+        SERVER.run_script("mkdir -p /var/target/pr /etc/rtslib-fb-target/pr; "
+                          f"truncate -s {DISK_SIZE} /srv/{_SLOT_VOLUME}; python3", f"""
 import os
 from rtslib_fb import FabricModule, FileIOStorageObject, TPG, Target
-group = TPG(Target(FabricModule("iscsi"), "{self._NAME_PREFIX}:vms"), 1)
-group.set_attribute("authentication", "0")
-acls = [group.node_acl("{self._NAME_PREFIX}:" + name)
-        for name in {[host.name for host in self.hosts]}]
-for index, (name, serial) in enumerate({self._get_serial_numbers()}.items()):
-    path = "/srv/vms/" + name
-    unit = FileIOStorageObject(name, path, os.path.getsize(path), serial)
-    with open(unit.path + "/wwn/company_id", "w") as file:
+target = Target(FabricModule("iscsi"), "{self.TARGET}")
+units = []
+for name, serial in {self._get_serial_numbers()}.items():
+    path = ("/srv/" if name == "{_SLOT_VOLUME}" else "/srv/vms/") + name
+    units.append(FileIOStorageObject(name, path, os.path.getsize(path), serial))
+    with open(units[-1].path + "/wwn/company_id", "w") as file:
         file.write("0x{self._get_company_id()}")
-    group.lun(index, unit)
-    for acl in acls:
-        acl.mapped_lun(index, index)
-for address in {self._PORTALS}:
-    group.network_portal(address, 3260)
-group.enable = True
+for tag, addresses in enumerate({groups}, 1):
+    group = TPG(target, tag)
+    group.set_attribute("authentication", "{int(self.options.uses_chap)}")
+    for index, unit in enumerate(units):
+        group.lun(index, unit)
+    for name, secrets in {acls}.items():
+        acl = group.node_acl(name)
+        if secrets:
+            acl.chap_userid, acl.chap_password = secrets[:2]
+            acl.chap_mutual_userid, acl.chap_mutual_password = secrets[2:]
+        for index in range(len(units)):
+            acl.mapped_lun(index, index)
+    for address in addresses:
+        group.network_portal(address, 3260)
+    group.enable = True
 """.encode())
 
     def attach_host(self, host: Machine) -> None:
@@ -138,34 +165,62 @@ overrides {{
 multipaths {{
 {aliases}}}
 """)
+        if self.options.uses_chap:
+            self._install_secrets(host)
         host.run_script(f"""
-            echo InitiatorName={self._NAME_PREFIX}:{host.name} >/etc/iscsi/initiatorname.iscsi
+            echo InitiatorName={self.get_initiator_name(host)} >/etc/iscsi/initiatorname.iscsi
             sed -i 's/^node.startup = manual/node.startup = automatic/' /etc/iscsi/iscsid.conf
             systemctl restart iscsid multipathd
-            iscsiadm --mode discovery --type sendtargets --portal {self._PORTALS[0]} --login
+            iscsiadm --mode discovery --type sendtargets --portal {self.PORTALS[0]} --login
             until [ $(multipathd show paths raw format %t | grep -c active) = \\
-                    {len(self._PORTALS) * len(self._get_serial_numbers())} ]; do sleep 1; done
+                    {len(self.PORTALS) * len(self._get_serial_numbers())} ]; do sleep 1; done
             udevadm settle""")
-        for name in self.disk_names if self.options.has_volume_groups else ():
-            host.run_script(f"dmsetup create {name}-root --table "
-                            f"'0 {DISK_SIZE // 512} linear /dev/mapper/{name} 0'")
+        sector_count = DISK_SIZE // 512
+        if self.options.has_one_unit:
+            host.run_script("\n".join(
+                f"dmsetup create vms-{name} --table "
+                f"'0 {sector_count} linear /dev/mapper/vms {index * sector_count}'"
+                for index, name in enumerate([*self.disk_names, _SLOT_VOLUME])))
 
     def list_datastores(self) -> list[str]:
-        return [f"{name} --type scsi --path /dev/mapper/{name}"
-                + (f" --volume-group {name}" if self.options.has_volume_groups else "")
-                + (" --trust-abort true" if self.options.trusts_abort else "")
+        options = " --trust-abort true" if self.options.trusts_abort else ""
+        if not self.options.starts_with_previous_package:
+            options += f" --slot-volume {self._get_device(_SLOT_VOLUME)}"
+        if self.options.has_one_unit:
+            return [f"vms --type scsi --path /dev/mapper/vms --volume-group vms{options}"]
+        return [f"{name} --type scsi --path /dev/mapper/{name}{options}"
                 for name in self.disk_names]
 
     def get_disk_source(self, name: str) -> tuple[str, str]:
-        suffix = "-root" if self.options.has_volume_groups else ""
-        return "block", f"<source dev='/dev/mapper/{name}{suffix}'/>"
+        return "block", f"<source dev='{self._get_device(name)}'/>"
+
+    def _get_device(self, name: str) -> str:
+        return f"/dev/mapper/{'vms-' if self.options.has_one_unit else ''}{name}"
+
+    def _get_secrets(self, host: Machine) -> list[str]:
+        """Returns the user and password of `host`, and then those of the target toward it."""
+        kinds = ("user", "own-password", "target", "target-password")
+        return [f"{host.name}-{kind}" for kind in kinds if self.options.uses_chap]
+
+    def _install_secrets(self, host: Machine) -> None:
+        keys = ("username", "password", "username_in", "password_in")
+        host.run_script("cat >>/etc/iscsi/iscsid.conf; mkdir -p /etc/qfence", "".join(
+            f"node.session.auth.{key} = {value}\n" for key, value in
+            [("authmethod", "CHAP"), *zip(keys, self._get_secrets(host))]).encode())
+        template = ('[[initiators]]\nname = "{}"\nuser = "{}"\npassword = "{}"\n'
+                    'target_user = "{}"\ntarget_password = "{}"\n')
+        host.write_file(self.CHAP_PATH, "".join(
+            template.format(self.get_initiator_name(other), *self._get_secrets(other))
+            for other in self.hosts if other != host), mode="600")
 
     def _get_company_id(self) -> str:
         """Returns a locally administered id, or LIO's."""
         return "020000" if self.options.trusts_abort else "001405"
 
     def _get_serial_numbers(self) -> dict[str, str]:
-        return {name: f"{index:025x}" for index, name in enumerate([*self.disk_names, _PROBE_DISK])}
+        names = (["vms", _PROBE_DISK] if self.options.has_one_unit
+                 else [*self.disk_names, _PROBE_DISK, _SLOT_VOLUME])
+        return {name: f"{index:025x}" for index, name in enumerate(names)}
 
 
 class CephStorage(Storage):

@@ -18,7 +18,7 @@ _RUN_TIMEOUT_S = 1400
 # Each case is a storage type, scenarios, and further options. The longest come first.
 SUITES = {
     "quick": [f"{case} --vcpus 1" for case in (
-        "iscsi cluster-stall power-loss --stall-s 50", "ceph restarts early-power-loss",
+        "iscsi cluster-stall early-power-loss --stall-s 50", "ceph restarts early-power-loss",
         "nfs early-power-loss", "ceph negative-control")],
     "full": [
         "nfs uefi-guest", "nfs virsh --nfs-lease-s 45",
@@ -29,6 +29,11 @@ SUITES = {
         "ceph slot-wins early-power-loss --device-timeout-s 1 --set failover_delay_ms=4500",
         "nfs freeze-hazard late-image-writes", "ceph late-image-writes",
         "ceph minority-silences total-silence early-isolation --vms 18 --busy",
+        "iscsi minority-silences slot-wins total-silence early-isolation --one-unit --chap",
+        "iscsi minority-silences total-silence early-isolation --one-unit --vms 18 --busy",
+        "iscsi iscsi-late-writes", "iscsi iscsi-held-write",
+        "iscsi iscsi-unknown-session iscsi-new-path",
+        "iscsi iscsi-missing-secret iscsi-slot-volumes", "iscsi datastore-test --one-unit --chap",
         "iscsi linux-guest", "iscsi guest-clock", "nfs nfs-lock-expiry", "nfs nfs-delegation",
         *(f"{storage} random --seed {seed} --vcpus 2"
           for seed, storage in enumerate(STORAGE_TYPES, 1)),

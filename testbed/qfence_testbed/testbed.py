@@ -65,6 +65,13 @@ class Testbed:
     def get_last_records(self) -> dict[str, Record]:
         return {record.disk: record for record in read_records(self.work_directory / "records.csv")}
 
+    def require_write_after(self, name: str, instance: int, sequence: int) -> None:
+        if not any(record.instance == instance and record.sequence > sequence
+                   for record in read_records(self.work_directory / "records.csv")):
+            self.record_failure(
+                f"the old instance of {name} has no write after sequence={sequence}: the target "
+                "held none, or a concurrent write of the successor replaced it")
+
     def wait_for_writes(self, timeout_s: float = 300) -> None:
         """Waits until every VM has written again."""
         begin_ns = time.monotonic_ns()

@@ -1,4 +1,4 @@
-"""The short lease on Ceph or NFS, with failover_delay_ms=10000 unless another delay is set."""
+"""The short lease, with failover_delay_ms=10000 unless another delay is set."""
 
 import math
 import time
@@ -91,6 +91,12 @@ def _silence_minority(testbed: Testbed) -> None:
     """one host on the short lease loses every network for 6 s, and then for 9 s"""
     for duration_s in (6, 9):
         _stall_hosts(testbed, [testbed.choose_host()], DATA_NETWORKS, duration_s)
+
+
+@define_scenario("longest-silence")
+def _silence_host_for_delay(testbed: Testbed) -> None:
+    """one host on the short lease loses every network for the whole failover delay of 10 s"""
+    _stall_hosts(testbed, [testbed.choose_host()], DATA_NETWORKS, 10)
 
 
 @define_scenario("total-silence")

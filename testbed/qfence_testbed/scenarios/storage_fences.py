@@ -8,7 +8,6 @@ from qfence_lab.errors import LabError
 
 from ..machine import Machine
 from ..network import STORAGE_NETWORKS, connect_links
-from ..records import read_records
 from ..storage import SERVER
 from ..system import RUNTIME_DIRECTORY, map_concurrently, wait_until
 from ..testbed import CLUSTER_DIRECTORY, Testbed
@@ -59,19 +58,24 @@ def _fence_without_answer(testbed: Testbed) -> None:
     wait_until(lambda: not is_reported(), "the fence is confirmed")
 
 
-@define_scenario("write-held-in-target", storage="iscsi", vm_count=1)
-def _hold_write_in_target(testbed: Testbed) -> None:
-    """the target executes a dead host's write 25 s after its preemption, within the drain time"""
-    # Even an emulated successor would read its disk before the write, if it skipped this time.
-    testbed.run_qfence("cluster", "set", "io_drain_ms=30000")
-    testbed.run_qfence("datastore", "set", "vm1", "--trust-abort", "true")
-    # LIO does abort the commands of the host that sent RESERVE.
+def move_vm_off_reservation_holder(testbed: Testbed) -> Machine:
+    """Returns the host of vm1. LIO does abort the commands of the host that sent RESERVE."""
     holder = SERVER.run_script("cat /sys/kernel/config/target/core/*/vm1/pr/res_holder")
     host = next(other for other in testbed.hosts if f":{other.name}" not in holder)
     if testbed.get_vms()["vm1"]["host"] != host.name:
         testbed.migrate_vm("vm1", host)
     wait_until(lambda: not testbed.query_qfence("datastore", "show", "vm1")["unprotected_vms"],
                "vm1 has a second barrier")
+    return host
+
+
+@define_scenario("write-held-in-target", storage="iscsi", vm_count=1)
+def _hold_write_in_target(testbed: Testbed) -> None:
+    """the target executes a dead host's write 25 s after its preemption, within the drain time"""
+    # Even an emulated successor would read its disk before the write, if it skipped this time.
+    testbed.run_qfence("cluster", "set", "io_drain_ms=30000")
+    testbed.run_qfence("datastore", "set", "vm1", "--trust-abort", "true", "--fast-fence", "false")
+    host = move_vm_off_reservation_holder(testbed)
     with testbed.expect_failover(host):
         with testbed.record_fault("hold", [host], networks=[], datastore="vm1"):
             SERVER.run_script("fsfreeze --freeze /srv/vms")
@@ -82,10 +86,7 @@ def _hold_write_in_target(testbed: Testbed) -> None:
                    f"{host.name} is preempted")
         time.sleep(25)
         SERVER.run_script("fsfreeze --unfreeze /srv/vms")
-    if not any(record.instance == last_record.instance and record.sequence > last_record.sequence
-               for record in read_records(testbed.work_directory / "records.csv")):
-        raise LabError(f"the old instance has no write after sequence={last_record.sequence}: "
-                       "the target held none, or a concurrent write of the successor replaced it")
+    testbed.require_write_after("vm1", last_record.instance, last_record.sequence)
 
 
 @define_scenario("trusted-abort", storage="iscsi", trusts_abort=True)
@@ -107,7 +108,9 @@ def _test_datastores(testbed: Testbed) -> None:
         testbed.run_qfence("datastore", "add", "probe", "--type", "scsi",
                            "--path", "/dev/mapper/probe")
         testbed.wait_for_hosts()
-        for unit, disk, expected in (("vm1", "vm1", "holds data"), ("vm1", "probe", "does not lie"),
+        first, volume = ("vms", "vms-vm1") if testbed.options.has_one_unit else ("vm1", "vm1")
+        for unit, disk, expected in ((first, volume, "holds data"),
+                                     (first, "probe", "does not lie"),
                                      ("probe", "probe", "rejected a write after the fence")):
             output = host.run_script(
                 f"qfence datastore test {unit} --scratch-disk /dev/mapper/{disk} 2>&1 || true")
@@ -119,7 +122,7 @@ def _test_datastores(testbed: Testbed) -> None:
         host.run_script("qfence datastore test vms | grep 'its write was rejected'")
 
 
-def _format_path_listing(name: str) -> str:
+def format_path_listing(name: str) -> str:
     """Returns a shell expression for the SCSI disks below the multipath device `name`."""
     return f"$(ls /sys/block/$(basename $(realpath /dev/mapper/{name}))/slaves)"
 
@@ -130,7 +133,7 @@ def _lose_one_datastore(testbed: Testbed) -> None:
     host = testbed.get_host(testbed.get_vms()["vm1"]["host"])
 
     def set_path_states(state: str) -> None:
-        host.run_script(f"for disk in {_format_path_listing('vm1')}; do "
+        host.run_script(f"for disk in {format_path_listing('vm1')}; do "
                         f"echo {state} >/sys/block/$disk/device/state; done")
 
     instance = testbed.get_last_records()["vm1"].instance
@@ -149,9 +152,9 @@ def _lose_one_datastore(testbed: Testbed) -> None:
     testbed.migrate_vm("vm1", host)
 
 
-@define_scenario("volume-group", storage="iscsi", has_volume_groups=True)
+@define_scenario("volume-group", storage="iscsi", has_one_unit=True)
 def _fence_volume_group(testbed: Testbed) -> None:
-    """storage-fence-alone, with each disk on a linear volume of its logical unit"""
+    """storage-fence-alone, with the disks on linear volumes of one logical unit"""
     SCENARIOS["storage-fence-alone"].function(testbed)
 
 
@@ -162,7 +165,7 @@ def _take_over_scsi_claim(testbed: Testbed) -> None:
     key = hex((zlib.crc32(b"old") & 0xffffff) << 40 | 1)
     write = "dd if=/dev/zero of=/dev/mapper/probe count=1 oflag=direct"
     owner.run_script(f"""
-        for disk in {_format_path_listing('probe')}; do
+        for disk in {format_path_listing('probe')}; do
           sg_persist --out --register-ignore --param-sark={key} /dev/$disk
         done
         sg_persist --out --reserve --param-rk={key} --prout-type=7 /dev/$disk""")
