@@ -43,6 +43,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [The storage fence on Ceph, SCSI and NFSv4](storage-fence.md)
 - [Slots on the block service and on Ceph, and the fence before an early start](slot-stores.md)
 - [The fence and the slots on NFSv4](nfs-fence.md)
+- [The fast fence and the slots on iSCSI](iscsi-fence.md)
 - [When the loss of storage moves a VM](datastore-health.md)
 - [Keeping a replaced cluster off the storage](cluster-claims.md)
 - [The block service: nbdkit or a server of our own](block-service.md)

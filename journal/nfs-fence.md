@@ -59,7 +59,7 @@ nfs-ganesha 4.3 with its memory backend gave the same statuses for a superseded,
 ## What is open
 
 - If the server dies between the two steps, the id stays unspent, and the rejoined host launches no file guest until that server answers or the datastore gets `fencing=false`.
-- The simulator catches a replacement that is committed after the `Join` within 50 seeds. Runs of 200 s caught neither an early release without the confirmation nor a launch that ignores the replacement; unit tests cover both.
+- The simulator catches a replacement that is committed after the `Join` within 50 seeds. Random runs of 200 s caught neither an early release without the confirmation nor a launch that ignores the replacement; the runs of `--only fast-fences` catch both within 50 seeds.
 - No appliance, `root_squash`, IPv6, pNFS or kernel other than 6.1 was run.
 
 ## Wrong guesses
