@@ -57,7 +57,7 @@ Three emulated hosts with two paths each, default settings and no AppArmor, at a
 So the slot alone gains 29 s, and the reinstatement another 9 s.
 
 Twelve busy guests survived total silence of one host for 6 and 9 s, and of all for 90 s. None drained, the filter blocked each, and no host was reset. They wrote again 2.5 to 3.6 s after the short stalls, and 4.4 to 10.9 s after the long one.
-A host is on the short lease again only once its kernel's sessions have reconnected: 3 to 4 s after a short stall with one guest, and 6 to 10 s after the long one. Without the cluster network for 30 s, each host won its slot, and no guest paused.
+A host is on the short lease again only once its kernel's sessions have reconnected: 3 to 4 s after a short stall in three runs, and 6 to 10 s after the long one. The fourth took **9 s**, which misses the tolerance of 5 s: 4 s until the datastore answered, and 5 s that were not traced, in which the writer is started again. Without the cluster network for 30 s, each host won its slot, and no guest paused.
 
 Without qfence, with one write held in the target (`iscsi-late-writes`):
 
