@@ -46,6 +46,11 @@ void DiskHandle::claim_service(std::uint64_t epoch, Callback completion) {
   store_.await_durable_owner(disk, bind_to_lifetime(std::move(completion)));
 }
 
+void DiskHandle::exchange_label(const std::string& disk, const std::string& label,
+                                LabelCompletion completion) {
+  store_.exchange_label(disk, label, bind_to_lifetime(std::move(completion)));
+}
+
 void DiskHandle::execute_slot_request(const nbd::SlotRequest& request, SlotCompletion completion) {
   store_.get_slots().execute_request(request, bind_to_lifetime(std::move(completion)));
 }

@@ -22,6 +22,8 @@ class DiskHandle final : public ExportBackend {
   Result<std::uint64_t> query_export(const nbd::ExportName& name) override;
   void open_export(const nbd::ExportName& name, OpenCompletion completion) override;
   bool has_image(const std::string& disk) const override { return store_.has_image(disk); }
+  void exchange_label(const std::string& disk, const std::string& label,
+                      LabelCompletion completion) override;
   void claim_service(std::uint64_t epoch, Callback completion) override;
   void execute_slot_request(const nbd::SlotRequest& request, SlotCompletion completion) override;
   void read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) override;

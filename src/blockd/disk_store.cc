@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/os/files.h"
+#include "formats/nbd/protocol.h"
 
 namespace qfence::blockd {
 
@@ -47,6 +48,25 @@ Disk& DiskStore::get_or_add_disk(const std::string& name) {
 
 bool DiskStore::has_image(const std::string& name) const {
   return ::access(get_image_path(name).c_str(), F_OK) == 0 || errno != ENOENT;
+}
+
+void DiskStore::exchange_label(const std::string& name, const std::string& label,
+                               std::function<void(const Result<std::string>&)> completion) {
+  const auto previous = std::make_shared<std::string>();
+  const auto exchange_file = [path = directory_ / "labels" / name, label, previous]() -> Status {
+    if (::access(path.c_str(), F_OK) == 0 || errno != ENOENT) {
+      Result<std::string> content = read_file(path, nbd::kMaxLabelOptionBytes);
+      QFENCE_RETURN_IF_ERROR(content);
+      *previous = std::move(*content);
+    }
+    return label.empty() ? Status() : create_durable_directory(path.parent_path()).and_then([&] {
+      return write_file_atomically(path, label);
+    });
+  };
+  label_workers_.submit_job(exchange_file,
+                            [previous, completion = std::move(completion)](const Status& status) {
+                              completion(status.map([&] { return *previous; }));
+                            });
 }
 
 std::uint64_t DiskStore::get_image_size(const std::string& name) const {
@@ -96,13 +116,14 @@ void DiskStore::flush_disk(Disk& disk, Callback callback) {
 
 std::vector<int> DiskStore::get_descriptors() const {
   return {commit_worker_.get_descriptor(), flush_workers_.get_descriptor(),
-          read_workers_.get_descriptor(), slots_.get_descriptor()};
+          read_workers_.get_descriptor(), label_workers_.get_descriptor(), slots_.get_descriptor()};
 }
 
 Status DiskStore::run_completions() {
   commit_worker_.run_completions();
   flush_workers_.run_completions();
   read_workers_.run_completions();
+  label_workers_.run_completions();
   slots_.run_completions();
   return commit_status_;
 }

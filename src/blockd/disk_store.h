@@ -30,8 +30,8 @@ struct Disk {
 };
 
 // The service's directory: images, their owners, and slots. Only the event loop's thread may call
-// it. Owners, slots, flushes and uncached reads have separate threads, so none queues behind
-// another kind.
+// it. Owners, slots, labels, flushes and uncached reads have separate threads, so none queues
+// behind another kind.
 class DiskStore {
  public:
   DiskStore(std::filesystem::path directory, std::uint64_t default_disk_size);
@@ -47,6 +47,9 @@ class DiskStore {
   Result<Disk*> get_disk(const std::string& name);
   Disk& get_or_add_disk(const std::string& name);  // Ignores the limit on the number of disks.
   bool has_image(const std::string& name) const;   // True if that cannot be determined.
+  // The label is the file labels/NAME. See ExportBackend::exchange_label().
+  void exchange_label(const std::string& name, const std::string& label,
+                      std::function<void(const Result<std::string>&)> completion);
   // Returns the size that open_image would report, and creates nothing.
   std::uint64_t get_image_size(const std::string& name) const;
   Result<std::shared_ptr<DiskImage>> open_image(Disk& disk);
@@ -93,6 +96,7 @@ class DiskStore {
   WorkerPool commit_worker_{1};
   WorkerPool flush_workers_{4};
   WorkerPool read_workers_{4};
+  WorkerPool label_workers_{4};
 };
 
 }  // namespace qfence::blockd

@@ -20,12 +20,17 @@ class ExportBackend {
   using ReadCompletion = std::function<void(std::uint32_t nbd_error, std::string_view data)>;
   using SlotCompletion = std::function<void(const Result<SlotValues>&)>;
 
+  using LabelCompletion = std::function<void(const Result<std::string>& previous_label)>;
+
   virtual ~ExportBackend() = default;
 
   // Returns what open_export would, and changes nothing.
   virtual Result<std::uint64_t> query_export(const nbd::ExportName& name) = 0;
   virtual void open_export(const nbd::ExportName& name, OpenCompletion completion) = 0;
   virtual bool has_image(const std::string& disk) const = 0;
+  // Stores `label` durably, unless it is empty.
+  virtual void exchange_label(const std::string& disk, const std::string& label,
+                              LabelCompletion completion) = 0;
   // Refuses the generations before that of `epoch` from now on. Completes once that is durable.
   virtual void claim_service(std::uint64_t epoch, std::function<void()> completion) = 0;
   virtual void execute_slot_request(const nbd::SlotRequest& request, SlotCompletion completion) = 0;

@@ -19,6 +19,13 @@ std::uint16_t get_transmission_flags(const nbd::ExportName& name) {
          (name.is_read_only ? nbd::kTransmissionReadOnly : 0);
 }
 
+std::uint32_t get_max_option_bytes(std::uint32_t option) {
+  if (option == nbd::kOptionSlots) {
+    return nbd::kMaxSlotOptionBytes;
+  }
+  return option == nbd::kOptionLabel ? nbd::kMaxLabelOptionBytes : nbd::kMaxOptionBytes;
+}
+
 // Returns the export name in the data of NBD_OPT_GO or NBD_OPT_INFO, if the lengths are consistent.
 std::optional<std::string_view> decode_export_selection(std::string_view data) {
   if (data.size() < sizeof(std::uint32_t) + sizeof(std::uint16_t)) {
@@ -92,8 +99,7 @@ std::size_t NbdSession::handle_option(std::string_view input) {
   const auto magic = take_integer<std::uint64_t>(input);
   const auto option = take_integer<std::uint32_t>(input);
   const auto length = take_integer<std::uint32_t>(input);
-  if (magic != nbd::kOptionMagic ||
-      length > (option == nbd::kOptionSlots ? nbd::kMaxSlotOptionBytes : nbd::kMaxOptionBytes)) {
+  if (magic != nbd::kOptionMagic || length > get_max_option_bytes(option)) {
     phase_ = Phase::kClosed;
     return 0;
   }
@@ -159,6 +165,8 @@ void NbdSession::execute_option(std::uint32_t option, std::string_view data) {
                                     : nbd::kReplyErrorUnknownExport);
   } else if (option == nbd::kOptionSlots) {
     execute_slot_request(data);
+  } else if (option == nbd::kOptionLabel) {
+    exchange_label(data);
   } else if (option == nbd::kOptionList) {
     // The list is empty because clients construct export names.
     append_option_reply(option, data.empty() ? nbd::kReplyAck : nbd::kReplyErrorInvalid);
@@ -180,6 +188,21 @@ void NbdSession::execute_slot_request(std::string_view data) {
                         values ? nbd::encode_slot_values(*values) : values.error().message);
     finish_operation();
   });
+}
+
+void NbdSession::exchange_label(std::string_view data) {
+  const std::string disk(data.substr(0, data.find('/')));
+  if (disk.size() == data.size() || !nbd::is_valid_identifier(disk) || !backend_.has_image(disk)) {
+    append_option_reply(nbd::kOptionLabel, nbd::kReplyErrorUnknownExport);
+    return;
+  }
+  is_waiting_ = true;
+  backend_.exchange_label(
+      disk, std::string(data.substr(disk.size() + 1)), [this](const Result<std::string>& label) {
+        append_option_reply(nbd::kOptionLabel, label ? nbd::kReplyLabel : nbd::kReplyErrorPolicy,
+                            label ? *label : label.error().message);
+        finish_operation();
+      });
 }
 
 void NbdSession::start_tls(std::string_view data) {

@@ -44,6 +44,7 @@ class NbdSession {
 
   void execute_option(std::uint32_t option, std::string_view data);
   void execute_slot_request(std::string_view data);
+  void exchange_label(std::string_view data);
   void start_tls(std::string_view data);
   void open_by_export_name(std::string_view data);
   void select_export(std::uint32_t option, std::string_view data);

@@ -15,9 +15,10 @@
 #include "base/os/process.h"
 #include "base/os/task_queue.h"
 #include "base/os/threads.h"
-#include "core/state/active_disk_list.h"
+#include "daemon/domain_images.h"
 #include "daemon/log.h"
 #include "daemon/managed_domains.h"
+#include "daemon/version_2_disk_list.h"
 #include "formats/domain_xml/definition.h"
 #include "formats/domain_xml/disk_elements.h"
 
@@ -99,12 +100,12 @@ class DomainGuard {
           std::exchange(list_, encode_managed_domains(*state, options_.watchdog_directory));
       is_list_stored_ &= previous == list_;
       const std::string previous_disks =
-          std::exchange(disks_, encode_active_disks(list_claimed_disks(*state)));
+          std::exchange(disks_, has_disk_list_ ? encode_version_2_disk_list(*state) : "");
       are_disks_stored_ &= previous_disks == disks_;
     }
     if (is_current && !are_disks_stored_) {
       are_disks_stored_ =
-          write_file_atomically(options_.watchdog_directory / kCurrentDisksFileName, disks_)
+          write_file_atomically(options_.watchdog_directory / kVersion2DiskListName, disks_)
               .has_value();
     }
     if (is_current && !is_list_stored_) {
@@ -178,9 +179,13 @@ class DomainGuard {
           !has_checked_ || (previous != previous_pids.end() && previous->second == pid);
       const Vm* vm = nullptr;
       if (state) {
-        vm = is_earlier ? find_running_original(*state, name, xml)
-                        : state->find_vm(
-                              find_original_vm(list_, name, xml, options_.libvirt_pid_directory));
+        auto& [resolved_xml, images] = domain_images_[name];
+        if (std::exchange(resolved_xml, xml) != xml || !is_earlier) {
+          images = resolve_domain_images(name, xml, options_.libvirt_pid_directory);
+        }
+        vm = is_earlier ? find_running_original(*state, name, xml, images)
+                        : state->find_vm(find_original_vm(list_, name, images,
+                                                          options_.libvirt_pid_directory));
       }
       if (vm == nullptr) {
         tolerated_pids_.emplace(name, pid);
@@ -188,6 +193,8 @@ class DomainGuard {
         interval = is_earlier ? interval : kExecutionPollInterval;
       }
     }
+    std::erase_if(domain_images_,
+                  [&](const auto& entry) { return !tolerated_pids_.contains(entry.first); });
     has_checked_ = true;
     return interval;
   }
@@ -225,10 +232,14 @@ class DomainGuard {
   std::shared_ptr<const ClusterState> listed_state_;
   std::string list_;  // The result of encode_managed_domains() for the last listed_state_.
   bool is_list_stored_ = false;
-  std::string disks_;  // For the alias check of a hot-plug or a block job.
-  bool are_disks_stored_ = false;
+  bool has_disk_list_ =
+      ::access((options_.watchdog_directory / kVersion2DiskListName).c_str(), F_OK) == 0;
+  std::string disks_;
+  bool are_disks_stored_ = !has_disk_list_;
   MonotonicTime list_time_;
   std::map<std::string, pid_t> tolerated_pids_;  // By domain name.
+  // By domain name, with the XML that they are of.
+  std::map<std::string, std::pair<std::string, std::vector<storage_pb::ImageFacts>>> domain_images_;
   bool has_checked_ = false;
 };
 

@@ -13,16 +13,33 @@
 namespace qfence {
 namespace {
 
-// An error in qfenced.toml must not disable the hook, so it falls back to the default
-// state_directory.
+std::filesystem::path get_state_link_path(const DaemonCommandLine& command_line) {
+  return std::filesystem::path(command_line.config_path).replace_filename(".state-directory");
+}
+
+// Lets the hook find a state_directory other than the default.
+void update_state_link(const DaemonCommandLine& command_line, const DaemonConfig& config) {
+  const std::filesystem::path link = get_state_link_path(command_line);
+  std::error_code error;
+  std::filesystem::remove(link, error);
+  if (config.state_directory != get_default_state_directory(link.parent_path())) {
+    std::filesystem::create_symlink(std::filesystem::absolute(config.state_directory), link, error);
+  }
+}
+
+// An error in qfenced.toml must not disable the hook, so it falls back to the state_directory of
+// the daemon's last start.
 Result<DaemonConfig> load_hook_config(const DaemonCommandLine& command_line) {
   Result<DaemonConfig> loaded =
       load_daemon_config(command_line.config_path, command_line.overrides);
   if (std::error_code error; loaded || !std::filesystem::exists(command_line.config_path, error)) {
     return loaded;
   }
-  DaemonConfig config{.state_directory = get_default_state_directory(
-                          std::filesystem::path(command_line.config_path).parent_path())};
+  const std::filesystem::path link = get_state_link_path(command_line);
+  std::error_code error;
+  DaemonConfig config{.state_directory = std::filesystem::exists(link, error)
+                                             ? link
+                                             : get_default_state_directory(link.parent_path())};
   if (const auto directory = read_listed_watchdog_directory(config.state_directory);
       !directory.empty()) {
     config.runtime = HostRuntimeOptions{.watchdog_directory = directory};
@@ -62,6 +79,7 @@ Status run_daemon(const DaemonCommandLine& command_line) {
   const Result<std::unique_ptr<Daemon>> started = Daemon::start_daemon(*config);
   QFENCE_RETURN_IF_ERROR(started);
   Daemon& daemon = **started;
+  update_state_link(command_line, *config);
 
   signalfd_siginfo signal{};
   while (daemon.run_until_signal(signals.get()) &&

@@ -14,15 +14,21 @@
 #include "base/os/file_descriptor.h"
 #include "base/os/file_request.h"
 #include "base/os/files.h"
+#include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/guests/guest_status.h"
-#include "daemon/link_resolver.h"
-#include "formats/domain_xml/active_disks.h"
-#include "images/image_owner.h"
+#include "core/storage/image_labels.h"
+#include "daemon/domain_images.h"
 #include "images/pool_volumes.h"
 
 namespace qfence {
 namespace {
+
+using cluster_pb::ResolvedImage;
+using storage_pb::ImageFacts;
+
+// Marks the key of a device below a VM's disk.
+constexpr const char* kContainerPrefix = "container:";
 
 // A record is this key and the VM's name. No name or XML contains either control character.
 std::string format_domain_key(std::string_view kind, std::string_view value) {
@@ -92,29 +98,31 @@ std::string find_record_value(const std::vector<DomainRecord>& records, std::str
 
 // Returns why a VM may have got `image` since the list was stored, or an empty string.
 std::string describe_possible_claim(const std::vector<DomainRecord>& records,
-                                    const WritableDisk& image) {
-  if (std::error_code error;
-      image.is_path() && std::filesystem::is_regular_file(image.identity, error)) {
-    // QEMU's image lock covers a file whose VM could write no record.
-    const std::optional<ImageOwner> owner = read_image_owner(image.identity);
-    const Epoch epoch_floor(
-        parse_unsigned(find_record_value(records, kEpochFloorKind)).value_or(0));
+                                    const ImageFacts& facts) {
+  if (facts.has_label() || facts.image().can_hold_label()) {
+    // QEMU's image lock covers a file whose VM has written no label yet.
+    const storage_pb::ImageLabel& label = facts.label();
+    const std::uint64_t epoch_floor =
+        parse_unsigned(find_record_value(records, kEpochFloorKind)).value_or(0);
     const bool may_exist =
-        owner && (owner->epoch > epoch_floor ||
-                  std::ranges::any_of(records, [&](const DomainRecord& record) {
-                    return record.kind != kDatastoreKind && record.name == owner->vm_name;
-                  }));
-    return may_exist ? "an image that was last written by VM " + owner->vm_name : "";
+        facts.has_label() && (label.epoch() > epoch_floor ||
+                              std::ranges::any_of(records, [&](const DomainRecord& record) {
+                                return record.kind != kDatastoreKind && record.name == label.vm();
+                              }));
+    return may_exist ? "an image that was last written by VM " + sanitize_text(label.vm()) : "";
   }
   for (const DomainRecord& record : records) {
     if (cluster_pb::DatastoreSpec spec;
         record.kind == kDatastoreKind &&
         google::protobuf::TextFormat::ParseFromString(record.value, &spec) &&
-        contains_disk(spec, image.identity)) {
+        (contains_disk(spec, facts.image().source()) ||
+         contains_disk(spec, facts.canonical_path()))) {
       return "datastore " + record.name;
     }
   }
-  return {};
+  return facts.is_san_device() && !records.empty()
+             ? "the SAN disk " + sanitize_text(facts.image().source())
+             : "";
 }
 
 // A host that has never joined a cluster, or has left it, has an empty list.
@@ -133,73 +141,66 @@ Result<std::string> read_managed_domains(const std::filesystem::path& path) {
   return list;
 }
 
-// The list and a domain's images. Both have each volume also as a path, and each path also in its
-// canonical form.
-struct ResolvedClaims {
-  std::string list;
-  std::vector<WritableDisk> images;
-};
-
-ResolvedClaims resolve_volumes(const std::string& managed_domains,
-                               const std::vector<WritableDisk>& images,
-                               const std::filesystem::path& pid_directory) {
-  const auto find_path = [&](const WritableDisk& image) {
-    return image.is_volume() ? derive_volume_path(pid_directory, image.identity) : "";
-  };
-  ResolvedClaims claims{managed_domains, images};
-  for (const DomainRecord& record : parse_domain_records(managed_domains)) {
-    if (const std::string path = find_path({record.value}); !path.empty()) {
-      claims.list += format_domain_key(record.kind, path) + record.name;
-    }
+// Returns `facts` under each name by which the list can have it.
+std::vector<WritableDisk> list_image_names(const ImageFacts& facts) {
+  const ResolvedImage& image = facts.image();
+  std::vector<std::string> names{image.source(), image.storage_key(),
+                                 kContainerPrefix + image.storage_key()};
+  names.insert(names.end(), image.alias_keys().begin(), image.alias_keys().end());
+  names.insert(names.end(), image.container_keys().begin(), image.container_keys().end());
+  // These find a VM that no host has resolved.
+  names.push_back(facts.canonical_path());
+  for (const ResolvedImage& top : facts.label().top_images()) {
+    names.push_back(have_overlap(top, image) ? top.source() : "");
   }
-  for (const WritableDisk& image : images) {
-    if (std::string path = find_path(image); !path.empty()) {
-      claims.images.push_back({std::move(path), image.is_shareable, image.role});
-    }
+  std::erase(names, "");
+  std::vector<WritableDisk> disks;
+  for (std::string& name : names) {
+    disks.push_back(
+        {std::move(name), image.is_shareable(),
+         image.role() == ResolvedImage::TRANSIENT ? ImageRole::kTransient : ImageRole::kSource});
   }
-  return claims;
+  return disks;
 }
 
-ResolvedClaims resolve_claims(const std::string& managed_domains, const std::string& domain_name,
-                              const std::string& xml, const std::filesystem::path& pid_directory) {
-  constexpr Duration kLinkTimeout = 2s;
-  ResolvedClaims claims =
-      resolve_volumes(managed_domains, list_disk_images(xml, domain_name, false), pid_directory);
-  const std::vector<WritableDisk> images = claims.images;
-  std::vector<std::string> own_paths;
-  std::set<std::filesystem::path> file_names;
-  for (const WritableDisk& image : images) {
-    if (image.is_path()) {
-      own_paths.push_back(image.identity);
-      file_names.insert(std::filesystem::path(image.identity).filename());
+// Returns the list with each volume and device also under its path on this host. Reads no storage.
+std::string add_host_paths(const std::string& managed_domains,
+                           const std::filesystem::path& pid_directory) {
+  std::string list = managed_domains;
+  for (const DomainRecord& record : parse_domain_records(managed_domains)) {
+    std::string path = record.value.starts_with("volume:")
+                           ? derive_volume_path(pid_directory, record.value)
+                           : record.value;
+    if (std::error_code error; path.starts_with("/dev/")) {
+      path = std::filesystem::weakly_canonical(path, error);
+    }
+    if (!path.empty() && path != record.value) {
+      list += format_domain_key(record.kind, path) + record.name;
     }
   }
-  if (own_paths.empty()) {
-    return claims;
-  }
-  const std::vector<DomainRecord> records = parse_domain_records(claims.list);
-  std::vector<std::string> devices;
-  std::vector<std::string> similar_paths;
-  std::vector<std::string> other_paths;
-  for (const DomainRecord& record : records) {
-    if (record.value.starts_with("/dev/")) {
-      devices.push_back(record.value);
-    } else if (const std::filesystem::path path = record.value; path.is_absolute()) {
-      (file_names.contains(path.filename()) ? similar_paths : other_paths).push_back(record.value);
+  return list;
+}
+
+std::string encode_image_keys(const cluster_pb::VmDisks& disks) {
+  std::string text;
+  for (const cluster_pb::Image& image : disks.images()) {
+    if (!image.has_resolved() ||
+        (image.role() > cluster_pb::Image::BACKING && !image.is_job_target())) {
+      continue;
+    }
+    std::vector<std::string> keys{image.source(), image.resolved().storage_key()};
+    keys.insert(keys.end(), image.resolved().alias_keys().begin(),
+                image.resolved().alias_keys().end());
+    for (const std::string& key : image.resolved().container_keys()) {
+      keys.push_back(kContainerPrefix + key);
+    }
+    for (const std::string& key : keys) {
+      text += format_disk_key({key, image.is_shareable(),
+                               is_written(image) ? ImageRole::kSource : ImageRole::kBacking}) +
+              disks.vm_name();
     }
   }
-  const auto links = resolve_links({own_paths, devices, similar_paths, other_paths}, kLinkTimeout);
-  for (const DomainRecord& record : records) {
-    if (links.contains(record.value)) {
-      claims.list += format_domain_key(record.kind, links.at(record.value)) + record.name;
-    }
-  }
-  for (const WritableDisk& image : images) {
-    if (links.contains(image.identity)) {
-      claims.images.push_back({links.at(image.identity), image.is_shareable, image.role});
-    }
-  }
-  return claims;
+  return text;
 }
 
 }  // namespace
@@ -213,6 +214,9 @@ std::string encode_managed_domains(const ClusterState& state,
     text +=
         format_domain_key(is_exclusively_managed(vm) ? "name" : kInactiveVmKind, vm.get_name()) +
         vm.get_name();
+    if (is_exclusively_managed(vm)) {
+      text += encode_image_keys(state.get_data().disk_table.get_disks(vm.id));
+    }
   }
   for (const auto& [id, disk] : state.get_data().disk_claims.list_claims()) {
     if (const Vm& vm = *state.find_vm(id); is_exclusively_managed(vm)) {
@@ -238,7 +242,13 @@ bool have_equal_domain_lists(const ClusterState& left, const ClusterState& right
                       vm.get_assigned_host().is_set(), vm.pending_spec != nullptr,
                       definitions.current.summary.get(), definitions.latest.summary.get());
   };
+  const auto have_equal_keys = [](const cluster_pb::VmDisks& first,
+                                  const cluster_pb::VmDisks& second) {
+    return &first == &second || encode_image_keys(first) == encode_image_keys(second);
+  };
   return left.get_data().epoch_floor == right.get_data().epoch_floor &&
+         std::ranges::equal(left.get_data().disk_table.get_records(),
+                            right.get_data().disk_table.get_records(), have_equal_keys) &&
          std::ranges::equal(
              left.get_data().datastore_table.datastores,
              right.get_data().datastore_table.datastores,
@@ -251,18 +261,17 @@ bool have_equal_domain_lists(const ClusterState& left, const ClusterState& right
 }
 
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,
-                             const std::string& xml, const std::filesystem::path& pid_directory) {
-  if (std::string name =
-          find_claiming_vm(managed_domains, domain_name, list_disk_images(xml, domain_name, false));
-      !name.empty()) {
-    return name;
+                             const std::vector<ImageFacts>& images,
+                             const std::filesystem::path& pid_directory) {
+  std::vector<WritableDisk> disks;
+  for (const ImageFacts& facts : images) {
+    std::ranges::move(list_image_names(facts), std::back_inserter(disks));
   }
-  const auto [list, images] = resolve_claims(managed_domains, domain_name, xml, pid_directory);
-  return find_claiming_vm(list, domain_name, images);
+  return find_claiming_vm(add_host_paths(managed_domains, pid_directory), domain_name, disks);
 }
 
 const Vm* find_running_original(const ClusterState& state, const std::string& domain_name,
-                                const std::string& xml) {
+                                const std::string& xml, const std::vector<ImageFacts>& images) {
   const auto is_running = [](const Vm* vm) {
     return vm != nullptr && vm->state == VmState::kRunning && is_exclusively_managed(*vm);
   };
@@ -273,6 +282,19 @@ const Vm* find_running_original(const ClusterState& state, const std::string& do
                                             collect_disk_images(*vm->spec).contains(claim)) {
         return vm;
       }
+    }
+  }
+  for (const ImageFacts& facts : images) {
+    cluster_pb::Image image;
+    image.set_source(facts.image().source());
+    *image.mutable_resolved() = facts.image();
+    if (const DiskTable::User user = state.get_data().disk_table.find_other_user(
+            {}, image, DiskTable::Use::kExclusive,
+            [&](const DiskTable::User& other) {
+              return !other.image->is_pending() && is_running(state.find_vm(other.vm));
+            });
+        user.image != nullptr && facts.image().role() != ResolvedImage::TRANSIENT) {
+      return state.find_vm(user.vm);
     }
   }
   const Vm* vm = state.find_vm(domain_name);
@@ -315,14 +337,15 @@ Status check_domain_start(const HostRuntimeOptions& options,
     stored_list = read_managed_domains(path);
   }
   QFENCE_RETURN_IF_ERROR(stored_list);
-  const auto [list, images] =
-      resolve_claims(*stored_list, domain_name, xml, options.libvirt_pid_directory);
-  std::string vm_name = find_claiming_vm(list, domain_name, images);
-  const std::vector<DomainRecord> records = parse_domain_records(list);
+  const std::vector<ImageFacts> images =
+      resolve_domain_images(domain_name, xml, options.libvirt_pid_directory);
+  std::string vm_name =
+      find_original_vm(*stored_list, domain_name, images, options.libvirt_pid_directory);
+  const std::vector<DomainRecord> records = parse_domain_records(*stored_list);
   std::string claim;
-  for (const WritableDisk& image : images) {
-    if (vm_name.empty() && claim.empty() && image.is_written()) {
-      claim = describe_possible_claim(records, image);
+  for (const ImageFacts& facts : images) {
+    if (vm_name.empty() && claim.empty() && facts.image().role() != ResolvedImage::TRANSIENT) {
+      claim = describe_possible_claim(records, facts);
     }
   }
   if (!claim.empty()) {
@@ -333,7 +356,7 @@ Status check_domain_start(const HostRuntimeOptions& options,
                         "If this host has left the cluster, delete {}",
                         domain_name, claim, path.string());
     }
-    vm_name = find_original_vm(read_managed_domains(path).value_or(""), domain_name, xml,
+    vm_name = find_original_vm(read_managed_domains(path).value_or(""), domain_name, images,
                                options.libvirt_pid_directory);
   }
   if (vm_name.empty()) {

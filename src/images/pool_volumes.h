@@ -19,6 +19,7 @@ PoolVolume parse_volume_identity(const std::string& identity);
 // pid_directory is that of libvirt's QEMU driver. Returns an empty string if this host lacks the
 // pool, or if the pool's type does not determine the path. Does not access the pool's storage.
 std::string derive_volume_path(const std::filesystem::path& pid_directory,
-                               const std::string& identity);
+                               const std::string& identity,
+                               const std::filesystem::path& sysfs_root = "/sys");
 
 }  // namespace qfence

@@ -16,14 +16,12 @@ struct LibvirtDriverOptions {
   std::uint64_t reserved_memory_mib = 0;
   // The remaining fields belong to the subcommand `run`.
   std::filesystem::path pid_directory;
-  std::filesystem::path active_disks_path;  // Empty if there is no disk to compare with.
   std::string name;
   DomainOwner owner;
   std::uint64_t memory_mib = 0;
   std::uint32_t vcpus = 0;
   bool storage_enforces_epochs = false;
   bool is_adoption = false;
-  bool refreshes_pools = false;  // See pool_refresh.h.
   std::string standby_uri;  // Set for a migration target: how the source reaches this libvirtd.
 
   DefinitionContext get_context() const {

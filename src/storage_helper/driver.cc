@@ -6,6 +6,7 @@
 
 #include "base/os/task_queue.h"
 #include "base/os/threads.h"
+#include "base/text.h"
 #include "core/storage/slot_messages.h"
 #include "watchdog/protocol/packet_socket.h"
 
@@ -26,6 +27,10 @@ Status dispatch_request(StorageDriver& driver, const Request& request, storage_p
       return driver.test(request, reply);
     case Request::kDescribe:
       return driver.describe(reply);
+    case Request::kImage:
+      return driver.query_image(request.image()).map([&](storage_pb::ImageFacts facts) {
+        *reply.mutable_image() = std::move(facts);
+      });
     case Request::kSlots:
       return make_error(ErrorCode::kInvalidArgument, "datastore {} has no slots",
                         request.spec().name());
@@ -45,7 +50,8 @@ void answer_request(StorageDriver& driver, const Request& request) {
   reply.set_id(request.id());
   const Status status = dispatch_request(driver, request, reply);
   if (!status) {
-    reply.set_error(status.error().message);
+    reply.set_error(request.has_image() ? sanitize_text(status.error().message)
+                                        : status.error().message);
     reply.set_is_misconfigured(status.error().code != ErrorCode::kSystem &&
                                status.error().code != ErrorCode::kNotFound);
   }

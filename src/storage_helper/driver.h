@@ -23,6 +23,9 @@ class StorageDriver {
   virtual void release_locks(const storage_pb::Request& /*request*/) {}
   virtual Status test(const storage_pb::Request& request, storage_pb::Reply& reply) = 0;
   virtual Status describe(storage_pb::Reply& /*reply*/) { return {}; }
+  virtual Result<storage_pb::ImageFacts> query_image(const storage_pb::ImageQuery& /*query*/) {
+    return make_error(ErrorCode::kInvalidArgument, "this storage helper resolves no image");
+  }
   // Returns nullptr if this type of datastore has no slots. Does not block.
   virtual std::unique_ptr<SlotStore> open_slot_store(const std::string& /*cluster_id*/) {
     return nullptr;

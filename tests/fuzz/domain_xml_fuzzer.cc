@@ -3,7 +3,6 @@
 #include <tuple>
 
 #include "base/check.h"
-#include "formats/domain_xml/active_disks.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/live_devices.h"
@@ -45,7 +44,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   qfence::read_definition(xml);
   qfence::follow_domain(separator == std::string::npos ? "<domain/>" : xml,
                         input.substr(separator + 1));
-  std::ignore = qfence::decode_active_disks(input);
   std::ignore = qfence::parse_offers(input);
   return 0;
 }

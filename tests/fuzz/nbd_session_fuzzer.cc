@@ -19,6 +19,10 @@ class CheckingBackend final : public ExportBackend {
     completion(query_export(name));
   }
   bool has_image(const std::string& /*disk*/) const override { return true; }
+  void exchange_label(const std::string& /*disk*/, const std::string& label,
+                      LabelCompletion completion) override {
+    completion(label);
+  }
   void claim_service(std::uint64_t /*epoch*/, std::function<void()> completion) override {
     completion();
   }

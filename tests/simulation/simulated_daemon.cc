@@ -188,7 +188,14 @@ void SimulatedDaemon::run_node_step() {
         node_thread_.run_task([this, reply] { node_->handle_storage_reply(reply); });
       }
     };
-    if (request.has_slots()) {
+    if (request.has_image()) {
+      storage_pb::Reply reply;
+      reply.set_id(request.id());
+      cluster_pb::ResolvedImage& image = *reply.mutable_image()->mutable_image() =
+          request.image().image();
+      image.set_storage_key(image.source());
+      respond(reply);
+    } else if (request.has_slots()) {
       environment_.slots.send_request(host_, request, respond);
     } else {
       environment_.handle_storage_request(request, respond);

@@ -380,7 +380,22 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
   Process& process = processes_.at(key);
   process.follows_devices |= action.request.attributes.contains(kDirectivesAttribute);
   const SupervisorDirectives directives = decode_directives(action.request);
-  switch (action.operation) {
+  // Like a supervisor, it opens no image before the daemon's verdict.
+  InstanceOperation operation = action.operation;
+  if (operation == InstanceOperation::kLaunch) {
+    process.awaits_image_verdict = directives.feature_version() >= 3;
+  }
+  if (process.awaits_image_verdict &&
+      (operation == InstanceOperation::kLaunch || operation == InstanceOperation::kUpdate)) {
+    if (!directives.has_image_verdict()) {
+      return;
+    }
+    QFENCE_REQUIRE(!directives.image_verdict().has_failure(), "the images of {} are refused: {}",
+                   process.spec->name(), directives.image_verdict().failure().message());
+    process.awaits_image_verdict = false;
+    operation = InstanceOperation::kLaunch;
+  }
+  switch (operation) {
     case InstanceOperation::kLaunch:
       environment_.images.record_launch(key.first, process.spec->libvirt_xml());
       if (environment_.vm_faults[process.spec->name()].is_disk_locked) {

@@ -79,6 +79,7 @@ class SimulatedWatchdog {
     std::uint64_t operation_count = 0;  // A newer operation cancels a transfer.
     std::uint64_t freeze_count = 0;     // A thaw cancels a freeze.
     bool follows_devices = false;
+    bool awaits_image_verdict = false;
     std::vector<std::string> overlay_paths;  // Those that it created, with the active one last.
     std::uint64_t device_sequence = 0;
     InstanceReport report;  // The supervisor's latest.

@@ -25,8 +25,8 @@ def wait_for_list_entry(lab, file_name, text):
                            for path in lab.hosts["r2-h1"].directory.rglob(file_name)))
 
 
-def wait_for_owner_record(path):
-    wait_until((path.parent / ".qfence-disks/.owners" / path.name).exists)
+def wait_for_label(path):
+    wait_until((path.parent / ".qfence/images" / path.name).exists)
 
 
 def enable_hot_plug(xml):
@@ -80,15 +80,15 @@ def test_hook_admits_writer_of_datastore_only_with_a_current_list(lab):
     lab.inject("crash", hosts=["r2"], target="daemon")
     assert lab.send_request("POST", "/v1/vms", {
         "name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}, via="r1").is_ok
-    os.mkfifo(device := path.with_name("device"))  # Like a block device, it has no owner record.
+    os.mkfifo(device := path.with_name("device"))  # Like a block device, it has no label.
     with ThreadPoolExecutor() as executor:
         device_hook = executor.submit(run_hook, lab, "r2-h1", "copy",
                                       xml.replace(str(path), str(device)))
         wait_until(lambda: lab.get_vms(via="r1")["db"]["state"] == "running")
-        # Until the file has its owner record, only QEMU's image lock refuses a copy.
+        # Until the file has its label, only QEMU's image lock refuses a copy.
         with pytest.raises(subprocess.CalledProcessError):
             run_virsh(lab, "r2-h1", "create", "/dev/stdin", xml=xml.replace(">db<", ">copy<"))
-        wait_for_owner_record(path)
+        wait_for_label(path)
         refusal = run_hook(lab, "r2-h1", "copy", xml)
     device_refusal = device_hook.result()
     assert refusal.returncode and "last written by VM db" in refusal.stderr
@@ -185,7 +185,7 @@ def test_hook_without_daemon_refuses_a_copy_although_a_file_is_damaged(lab, file
 def test_hook_without_daemon_refuses_a_new_vm_and_admits_a_removed_one(lab):
     removed_xml, removed_path = create_file_guest(lab, "removed")
     add_vm(lab, "removed", removed_xml, initial_hosts=["r1"], shutdown_timeout_ms=0)
-    wait_for_owner_record(removed_path)
+    wait_for_label(removed_path)
     wait_for_state(lab, "removed", "running")
     assert lab.run_cli("vm", "release", "removed", "--wait").returncode == 0
     add_vm(lab, "latest", make_domain_xml("latest", ""), enabled=False)
@@ -195,6 +195,6 @@ def test_hook_without_daemon_refuses_a_new_vm_and_admits_a_removed_one(lab):
     assert lab.send_request("POST", "/v1/vms", {
         "name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml, "initial_hosts": ["r1"]},
         via="r1").is_ok
-    wait_for_owner_record(path)
+    wait_for_label(path)
     assert run_hook(lab, "r2-h1", "removed", removed_xml).returncode == 0
     assert "last written by VM db" in run_hook(lab, "r2-h1", "copy", xml).stderr

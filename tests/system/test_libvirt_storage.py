@@ -48,15 +48,13 @@ def test_refuses_alias_of_disk_that_is_open_on_another_host(lab):
     path.with_name("symbolic.img").symlink_to(path)
     path.with_name("hard.img").hardlink_to(path)
     for name in ("symbolic", "hard"):
-        assert "VM owner writes" in get_refusal(lab, name, xml.replace("owner", name))
+        assert "also writable by VM owner" in get_refusal(lab, name, xml.replace("owner", name))
 
     overlay_xml, overlay_path = create_file_guest(lab, "overlay")
     subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", "-u", "-F", "raw", "-b", path,
                     overlay_path, "1M"], check=True)
-    # The XML does not name the backing file, so QEMU's image lock refuses it first.
-    add_vm(lab, "overlay", overlay_xml.replace("cache=", "type='qcow2' cache="))
-    wait_until(lambda: "Failed to get shared" in (lab.get_vms()["overlay"]["reason"] or ""))
-    assert lab.get_vms()["overlay"]["state"] != "running"
+    overlay_xml = overlay_xml.replace("cache=", "type='qcow2' cache=")
+    assert "also writable by VM owner" in get_refusal(lab, "overlay", overlay_xml)
     assert wait_for_state(lab, "owner", "running")["epoch"] == epoch
 
 

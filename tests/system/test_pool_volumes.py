@@ -16,13 +16,11 @@ from test_disk_aliases import wait_for_list_entry
 from test_running_domain import run_hook, wait_for_write
 
 
-@pytest.fixture
-def lab(start_lab):
-    """Each host has the pool vms, for the directory of create_file_guest()."""
+def create_pools(lab):
+    """Gives each host the pool vms, for the directory of create_file_guest()."""
     drivers = list(Path("/usr/lib").glob("*/libvirt/connection-driver/libvirt_driver_storage.so"))
     if not drivers:
         pytest.skip("needs libvirt's storage driver")
-    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
     hypervisor = lab.cluster.hypervisor
     for host in lab.hosts.values():
         run_virsh(lab, host.name, "list")
@@ -34,6 +32,12 @@ def lab(start_lab):
         run_virsh(lab, host.name, "pool-create-as", "vms", "dir", "--target",
                   hypervisor.get_home(lab.hosts["r3-h1"]))
     return lab
+
+
+@pytest.fixture
+def lab(start_lab):
+    return create_pools(
+        start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500)))
 
 
 def create_volume_guest(lab, name):
@@ -50,7 +54,7 @@ def test_vm_on_a_new_volume_fails_over_and_keeps_its_disk_from_another_vm(lab):
     other_host = next(name for name in lab.hosts if name != host)
     add_vm(lab, "web", file_xml.replace(">db<", ">web<"), initial_hosts=[other_host])
     vm = wait_until(lambda: (vm := lab.get_vms()["web"])["state"] == "error" and vm)
-    assert "VM db writes the same storage" in vm["reason"]
+    assert "also writable by VM db" in vm["reason"]
     lab.inject("crash", hosts=[host])
     wait_until(lambda: (vm := lab.get_vms(via=other_host)["db"])["state"] == "running"
                and vm["host"] != host)

@@ -14,14 +14,28 @@ pytestmark = pytest.mark.xdist_group("restore")
 
 
 def start_guest_with_pending_removal(lab):
-    xml, image = create_file_guest(lab, "pending")
+    xml, _ = create_file_guest(lab, "pending")
     add_vm(lab, "pending", xml.replace("</devices>", f"""<disk type='file'><target dev='vdb'/>
         <source file='{create_file_guest(lab, "data")[1]}'/></disk></devices>"""))
     wait_for_state(lab, "pending", "running")
     assert lab.send_request("POST", "/v1/vms/apply", {"vms": [{
         "name": "pending", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]}).is_ok
-    record = image.parent / ".qfence-disks/pending"
-    wait_until(lambda: record.exists() and "pending definition" in record.read_text())
+
+
+def restore_in_place(lab, tmp_path):
+    """Replaces the lab's cluster by the one that tmp_path/backup describes."""
+    lab.inject("crash", hosts=["all"])
+    assert lab.run_cli("cluster", "restore", lab.cluster.work_directory / "cluster.toml",
+                       "--backup", tmp_path / "backup", "--output", tmp_path / "restored",
+                       "--old-hosts-are-stopped", "--old-state-is-erased").returncode == 0
+    for host in lab.hosts.values():
+        shutil.rmtree(host.state_directory)
+        # Both clusters count incarnations from 1, and the checker must tell their leases apart.
+        host.lease_log_path.write_text(host.lease_log_path.read_text().replace(",1,", ",0,"))
+    shutil.copytree(tmp_path / "restored", lab.cluster.cluster_directory, dirs_exist_ok=True)
+    del lab.cluster.client  # The next one reads the new CA certificate and token.
+    lab.inject("restart", hosts=["all"])
+    wait_until(lambda: lab.send_request("GET", "/v1/vms", via="r1").is_ok)
 
 
 @pytest.fixture(scope="module")
@@ -38,23 +52,12 @@ def restored_lab(start_module_lab, tmp_path_factory):
         wait_for_state(lab, name, "running")
     start_guest_with_pending_removal(lab)
     assert lab.run_cli("cluster", "backup", tmp_path / "backup").returncode == 0
-    copy, record = image.with_suffix(".copy"), image.parent / ".qfence-disks/db"
+    copy, record = image.with_suffix(".copy"), image.parent / ".qfence/images" / image.name
     run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", copy, "--wait", "--pivot")
-    wait_until(lambda: record.exists() and record.read_text().splitlines()[1:] == [str(copy)])
+    wait_until(lambda: bytes(copy) in record.read_bytes())
     run_virsh(lab, "r1-h1", "attach-disk", "diskless", create_file_guest(lab, "extra")[1], "vdb")
 
-    lab.inject("crash", hosts=["all"])
-    assert lab.run_cli("cluster", "restore", lab.cluster.work_directory / "cluster.toml",
-                       "--backup", tmp_path / "backup", "--output", tmp_path / "restored",
-                       "--old-hosts-are-stopped", "--old-state-is-erased").returncode == 0
-    for host in lab.hosts.values():
-        shutil.rmtree(host.state_directory)
-        # Both clusters count incarnations from 1, and the checker must tell their leases apart.
-        host.lease_log_path.write_text(host.lease_log_path.read_text().replace(",1,", ",0,"))
-    shutil.copytree(tmp_path / "restored", lab.cluster.cluster_directory, dirs_exist_ok=True)
-    del lab.cluster.client  # The next one reads the new CA certificate and token.
-    lab.inject("restart", hosts=["all"])
-    wait_until(lambda: lab.send_request("GET", "/v1/vms", via="r1").is_ok)
+    restore_in_place(lab, tmp_path)
     return lab
 
 

@@ -35,6 +35,11 @@ SupervisorDirectives make_directives(const ClusterState& state, const Host& host
       latest_xml != spec.libvirt_xml()) {
     directives.set_pending_images(compute_image_digest(latest_xml, vm.get_name()));
   }
+  for (const cluster_pb::Image& image : state.get_data().disk_table.get_disks(vm.id).images()) {
+    if (vm.state == VmState::kStarting && image.role() >= cluster_pb::Image::FORMER) {
+      directives.add_abandoned_sources(image.source());
+    }
+  }
   if (vm.origin == InstanceOrigin::kMigration) {
     directives.set_source_devices(extract_devices(spec.libvirt_xml()));
   }
@@ -52,13 +57,18 @@ SupervisorDirectives make_directives(const ClusterState& state, const Host& host
 }  // namespace
 
 GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const Vm& vm,
-                            const std::optional<InstanceReport>& report, bool is_boot_throttled) {
+                            const std::optional<InstanceReport>& report, bool is_boot_throttled,
+                            const ImageProgress& images) {
   GuestUpdate update;
   if (!vm.spec->libvirt_xml().empty()) {
     update.directives = make_directives(state, host, vm);
   } else if (is_boot_throttled == get_guest_status(vm).condition().is_boot_throttled()) {
     return update;
   }
+  if (images.verdict) {
+    *update.directives.mutable_image_verdict() = *images.verdict;
+  }
+  update.directives.mutable_responses()->Assign(images.responses.begin(), images.responses.end());
   if (!report || vm.host != host.id || vm.epoch != report->epoch) {
     return update;
   }
@@ -69,6 +79,12 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
   *guest.mutable_condition() = is_stopped ? stored_condition : status.condition();
   guest.mutable_condition()->set_device_sequence(stored_condition.device_sequence());
   guest.mutable_condition()->set_is_boot_throttled(is_boot_throttled);
+  // Its commit shows the supervisor's request that this host's state is current.
+  if (state.has_feature_version(3)) {
+    guest.mutable_condition()->set_request_id(is_stopped || status.requests().empty()
+                                                  ? stored_condition.request_id()
+                                                  : status.requests().rbegin()->id());
+  }
   guest.set_has_escaped(is_stopped && status.has_unmanaged_migration());
   if (const std::string& devices = status.devices(); !devices.empty()) {
     const Result<std::string> xml = compute_followed_xml(state, vm, devices);
@@ -78,7 +94,9 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
     if (!xml) {
       guest.mutable_condition()->set_problem(sanitize_text(xml.error().message));
     } else if (*xml == vm.spec->libvirt_xml() && sequence == stored_condition.device_sequence()) {
-      update.directives.set_stored_device_sequence(sequence);
+      if (!images.awaits_labels) {
+        update.directives.set_stored_device_sequence(sequence);
+      }
     } else {
       guest.set_devices(devices);
       guest.mutable_condition()->set_device_sequence(sequence);

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "core/agent/image_agent.h"
 #include "core/agent/supervisor_messages.h"
 #include "core/state/cluster_state.h"
 
@@ -17,6 +18,6 @@ struct GuestUpdate {
 // `report` is the latest one of the instance of `vm` on `host`, if there is one.
 GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const Vm& vm,
                             const std::optional<InstanceReport>& report,
-                            bool is_boot_throttled = false);
+                            bool is_boot_throttled = false, const ImageProgress& images = {});
 
 }  // namespace qfence

@@ -81,7 +81,9 @@ void HostAgent::request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launc
 }
 
 void HostAgent::handle_storage_reply(storage_pb::Reply reply) {
-  datastore_agent_.handle_reply(std::move(reply));
+  if (!image_agent_.handle_reply(reply)) {
+    datastore_agent_.handle_reply(std::move(reply));
+  }
   schedule_update();
 }
 
@@ -150,6 +152,11 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
   if (runs_guests) {
     vm_agent_.set_lost_claims(datastore_agent_.list_lost_claims());
     short_lease.deferred_vms.merge(list_vms_behind_nfs_fence(state, *host));
+    ImageAgentOutput image_output =
+        image_agent_.take_output(state, *host, std::bind_front(&VmAgent::find_report, &vm_agent_),
+                                 short_lease.deferred_vms, now);
+    vm_agent_.set_image_progress(std::move(image_output.progress));
+    std::ranges::move(image_output.reports, std::back_inserter(output.leader_commands));
     vm_agent_.set_deferred_vms(std::move(short_lease.deferred_vms));
     vm_agent_.set_boot_directives(boot_agent_.update_boots(state, *host, now));
     output.boot_report = boot_agent_.take_report(now);
@@ -164,8 +171,10 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
     DatastoreAgentOutput storage_output = datastore_agent_.take_output(
         state, *host, leader, vm_agent_.list_opened_vms(state, self_), now);
     output.storage_requests = std::move(storage_output.requests);
+    std::ranges::move(image_output.requests, std::back_inserter(output.storage_requests));
     std::ranges::move(storage_output.reports, std::back_inserter(output.leader_commands));
-    next_wakeup_ = std::min({next_wakeup_, agent_output.next_wakeup, storage_output.next_wakeup});
+    next_wakeup_ = std::min({next_wakeup_, agent_output.next_wakeup, image_output.next_wakeup,
+                             storage_output.next_wakeup});
   }
   ReadinessOutput readiness =
       readiness_agent_.take_output(state, runs_guests ? host : nullptr, now);

@@ -78,6 +78,7 @@ class HostAgent {
   WatchdogStatus watchdog_;
   std::optional<WatchdogPolicy> sent_policy_;
   VmAgent vm_agent_;
+  ImageAgent image_agent_;
   DatastoreAgent datastore_agent_;
   ReadinessAgent readiness_agent_;
   BootAgent boot_agent_;

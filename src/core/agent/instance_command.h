@@ -4,7 +4,6 @@
 #include <string>
 
 #include "base/host_runtime.h"
-#include "formats/domain_xml/active_disks.h"
 
 namespace qfence {
 
@@ -29,8 +28,6 @@ struct InstanceCommand {
   std::string target_host_name;
   Epoch target_epoch;
   std::uint32_t migration_bandwidth_mib_s = 0;  // 0 is unlimited.
-  // kRun of a libvirt VM on storage without epochs: the result of list_active_disks().
-  std::vector<ActiveDisk> active_disks;
   // kRun; see block_service_disks.h.
   std::vector<std::string> opened_exports;
   std::vector<std::string> contested_exports;

@@ -6,7 +6,6 @@
 #include "base/instrumentation.h"
 #include "core/agent/guest_reporter.h"
 #include "core/agent/io_drain.h"
-#include "core/state/active_disk_list.h"
 #include "core/state/commands.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
@@ -39,7 +38,6 @@ Duration get_shutdown_timeout(const Vm& vm) {
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
                              const DesiredInstance& desired) {
   const Host* peer = state.find_host(desired.migration_peer);
-  const bool may_open_paths = desired.goal == InstanceGoal::kRun && needs_io_drain(*vm.spec);
   return {.vm = vm.id,
           .epoch = desired.epoch,
           .incarnation = host.incarnation,
@@ -50,7 +48,6 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .target_host_name = peer != nullptr ? peer->get_name() : "",
           .target_epoch = desired.migration_epoch,
           .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
-          .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>(),
           .opened_exports = *vm.opened_exports,
           .contested_exports = list_foreign_exports(state, vm)};
 }
@@ -101,9 +98,10 @@ class VmAgent::Reconciliation {
   }
 
   // Returns whether the state has yet to learn something about the guest.
-  bool report_guest(const Vm& vm, Instance& instance) {
-    GuestUpdate update = reconcile_guest(state_, host_, vm, instance.report,
-                                         instance.boot && instance.boot->is_reported_as_throttled);
+  bool report_guest(const Vm& vm, const ImageProgress& images, Instance& instance) {
+    GuestUpdate update =
+        reconcile_guest(state_, host_, vm, instance.report,
+                        instance.boot && instance.boot->is_reported_as_throttled, images);
     instance.directives = std::move(update.directives);
     if (update.command) {
       output_.reports.push_back(std::move(*update.command));
@@ -283,6 +281,15 @@ void VmAgent::set_boot_directives(const BootDirectives& directives) {
   }
 }
 
+const InstanceReport* VmAgent::find_report(VmId vm, Epoch epoch) const {
+  const auto entry = instances_.find(vm);
+  if (entry == instances_.end() || entry->second.epoch != epoch) {
+    return nullptr;
+  }
+  const std::optional<InstanceReport>& report = entry->second.report;
+  return report ? &*report : nullptr;
+}
+
 void VmAgent::handle_report(const InstanceReport& report) {
   Instance* instance = find_or_add_instance(report.vm, report.epoch);
   if (instance == nullptr) {
@@ -412,7 +419,7 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
       return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
                                         datastore);
     });
-    const bool has_guest_report = pass.report_guest(vm, *instance);
+    const bool has_guest_report = pass.report_guest(vm, image_progress_[id], *instance);
     if (instance->has_lost_claim && instance->get_phase() != InstancePhase::kStopped) {
       pass.send_goal(vm, *desired, *instance);  // Also while a report awaits its commit.
     }

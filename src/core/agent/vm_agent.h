@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/agent/boot_agent.h"
+#include "core/agent/image_agent.h"
 #include "core/agent/instance_command.h"
 #include "core/agent/launch_pacer.h"
 #include "core/agent/supervisor_messages.h"
@@ -58,6 +59,11 @@ class VmAgent {
   // No launch or migration target of these VMs begins.
   void set_deferred_vms(std::set<VmId> ids) { deferred_vms_ = std::move(ids); }
   void set_boot_directives(const BootDirectives& directives);
+  void set_image_progress(std::map<VmId, ImageProgress> progress) {
+    image_progress_ = std::move(progress);
+  }
+  // Returns null if the watchdog has not reported that instance.
+  const InstanceReport* find_report(VmId vm, Epoch epoch) const;
   bool has_instance(VmId vm) const { return instances_.contains(vm); }
   // The VMs whose current instance runs on `host`, or is paused before its first instruction.
   std::vector<VmId> list_opened_vms(const ClusterState& state, HostId host) const;
@@ -100,6 +106,7 @@ class VmAgent {
   std::map<VmId, Instance> instances_;  // The highest epoch of each VM.
   std::vector<DatastoreId> lost_claims_;
   std::set<VmId> deferred_vms_;
+  std::map<VmId, ImageProgress> image_progress_;
   LaunchPacer pacer_;
   std::vector<VmId> waiting_vms_;  // They wait for a launch slot, in this order.
 };

@@ -28,6 +28,11 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
   if (command.has_report_guest()) {
     return is_guest_report_needed(state, command.report_guest());
   }
+  if (command.has_claim_images() || command.has_release_images()) {
+    return !ClusterState(state)
+                .apply_speculatively(command, state.get_cluster_time_ms())
+                .changed_vms.empty();
+  }
   if (command.has_report_readiness()) {
     return is_readiness_report_needed(state, command.report_readiness());
   }

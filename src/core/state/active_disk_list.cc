@@ -3,36 +3,6 @@
 #include <algorithm>
 
 namespace qfence {
-namespace {
-
-bool is_active_disk(const ClusterState& state, const Vm& vm, const WritableDisk& disk) {
-  // A disk that only the pending definition names is not open, and must not block another VM.
-  return disk.is_resolvable() && vm.get_assigned_host().is_set() &&
-         (!vm.pending_spec ||
-          state.get_data().definition_index.get_current_summary(vm.id).claims.contains(disk));
-}
-
-}  // namespace
-
-std::vector<ActiveDisk> list_active_disks(const ClusterState& state) {
-  std::vector<ActiveDisk> disks;
-  for (auto& [id, disk] : state.get_data().disk_claims.list_claims()) {
-    if (const Vm& vm = *state.find_vm(id); is_active_disk(state, vm, disk)) {
-      disks.push_back({vm.get_name(), std::move(disk)});
-    }
-  }
-  return disks;
-}
-
-std::vector<ActiveDisk> list_claimed_disks(const ClusterState& state) {
-  std::vector<ActiveDisk> disks;
-  for (auto& [id, disk] : state.get_data().disk_claims.list_claims()) {
-    const Vm& vm = *state.find_vm(id);
-    const bool is_active = is_active_disk(state, vm, disk);
-    disks.push_back({vm.get_name(), std::move(disk), is_active});
-  }
-  return disks;
-}
 
 const Vm* find_conflicting_vm(const ClusterState& state, VmId id, const WritableDisk& disk) {
   const StateData& data = state.get_data();

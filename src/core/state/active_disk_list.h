@@ -1,15 +1,8 @@
 #pragma once
 
 #include "core/state/cluster_state.h"
-#include "formats/domain_xml/active_disks.h"
 
 namespace qfence {
-
-// Of two VMs whose instances overlap in time, the later start finds the other's disks here. A VM
-// that only has a reservation is listed too, so that no other VM takes its disks during a recovery.
-std::vector<ActiveDisk> list_active_disks(const ClusterState& state);
-// Also returns every other image of every VM, without ActiveDisk::is_active.
-std::vector<ActiveDisk> list_claimed_disks(const ClusterState& state);
 
 // Returns a VM whose claim keeps the VM `id` from using `disk`, or null. A VM's backing images
 // count only once it has run, so the order of an inventory's VMs has no effect. A start checks them

@@ -59,9 +59,6 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
   for (const std::string& address : options.storage_addresses) {
     append_option(launch, "--storage-address", address);
   }
-  if (!command.active_disks.empty()) {
-    append_option(launch, "--active-disks", get_active_disks_path(options).string());
-  }
   // With "=", a name that starts with "-" is no option.
   for (const std::string& name : command.opened_exports) {
     launch.arguments.push_back("--opened-export=" + name);
@@ -72,7 +69,6 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
   if (spec.storage_enforces_epochs()) {
     launch.arguments.emplace_back("--storage-enforces-epochs");
   }
-  launch.arguments.emplace_back("--refresh-pools");
   if (command.goal == InstanceGoal::kReceive) {
     append_option(launch, "--standby", get_migration_uri(options));
   } else if (command.is_adoption) {
@@ -89,10 +85,6 @@ std::filesystem::path get_driver_program(const HostRuntimeOptions& options) {
   return std::filesystem::absolute(options.program_directory.empty() ? own_directory
                                                                      : options.program_directory) /
          (options.hypervisor == HypervisorKind::kLibvirt ? "qfence-libvirt" : "qfence-simvm");
-}
-
-std::filesystem::path get_active_disks_path(const HostRuntimeOptions& options) {
-  return std::filesystem::absolute(options.watchdog_directory) / "active-disks";
 }
 
 InstanceRequest make_instance_request(const HostRuntimeOptions& options,

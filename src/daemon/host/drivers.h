@@ -14,9 +14,6 @@ namespace qfence {
 
 std::filesystem::path get_driver_program(const HostRuntimeOptions& options);
 
-// The file from which qfence-libvirt reads InstanceCommand::active_disks.
-std::filesystem::path get_active_disks_path(const HostRuntimeOptions& options);
-
 InstanceRequest make_instance_request(const HostRuntimeOptions& options,
                                       const InstanceCommand& command);
 

@@ -29,14 +29,6 @@ std::optional<Value> take_change(std::optional<Value>& published,
   return std::exchange(published, value) == value ? std::nullopt : value;
 }
 
-// After a failed write the file is absent, so the launch fails instead of using an outdated list.
-void write_active_disks(const std::filesystem::path& path, const std::vector<ActiveDisk>& disks) {
-  if (!write_file_atomically(path, encode_active_disks(disks))) {
-    std::error_code error;
-    std::filesystem::remove(path, error);
-  }
-}
-
 class WatchdogHostRuntime : public HostRuntime {
  public:
   WatchdogHostRuntime(HostRuntimeOptions options, StorageMonitor storage)
@@ -64,9 +56,6 @@ class WatchdogHostRuntime : public HostRuntime {
     watchdog_.send_message(completed_policy);
   }
   void send_command(const InstanceCommand& command) override {
-    if (!command.active_disks.empty()) {
-      write_active_disks(get_active_disks_path(options_), command.active_disks);
-    }
     watchdog_.send_message(make_instance_request(options_, command));
   }
   void set_offer_query_source(std::function<OfferQueries()> source) override {

@@ -16,7 +16,7 @@ StorageHelpers::StorageHelpers(HostRuntimeOptions options) : options_(std::move(
   poller_.add_descriptor(reply_tasks_.get_descriptor(), EPOLLIN);
 }
 
-void StorageHelpers::send_request(const storage_pb::Request& request) {
+void StorageHelpers::send_request(storage_pb::Request request) {
   if (request.kind_case() == storage_pb::Request::KIND_NOT_SET) {
     if (auto entry = helpers_.extract(request.datastore())) {
       end_helper(entry.mapped(), ": its datastore or incarnation has changed");
@@ -26,6 +26,13 @@ void StorageHelpers::send_request(const storage_pb::Request& request) {
   if (request.has_slots() && request.datastore() == 0) {
     send_shard_request(request);
     return;
+  }
+  if (request.has_image()) {
+    storage_pb::ImageQuery& query = *request.mutable_image();
+    query.set_libvirt_pid_directory(options_.libvirt_pid_directory);
+    query.mutable_shard_addresses()->Assign(options_.storage_addresses.begin(),
+                                            options_.storage_addresses.end());
+    query.set_shard_tls_directory(options_.storage_tls_directory);
   }
   Helper& helper = helpers_[request.datastore()];
   if (!helper.process) {

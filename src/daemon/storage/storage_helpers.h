@@ -23,7 +23,7 @@ class StorageHelpers {
 
   // Call take_replies() whenever it is readable.
   int get_poll_descriptor() const { return poller_.get_descriptor(); }
-  void send_request(const storage_pb::Request& request);
+  void send_request(storage_pb::Request request);
   std::vector<storage_pb::Reply> take_replies();
 
  private:

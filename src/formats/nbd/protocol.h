@@ -49,11 +49,16 @@ constexpr std::uint32_t kOptionClaim = 0x71660001;
 constexpr std::uint32_t kOptionFindDisk = 0x71660002;
 // Our extension; see slot_option.h. Its only reply is kReplySlots, or an error.
 constexpr std::uint32_t kOptionSlots = 0x71660003;
+// Our extension. Its data is "DISK/LABEL", and a LABEL that is not empty replaces the disk's. The
+// reply is kReplyLabel with the previous one, or kReplyErrorUnknownExport without an image.
+constexpr std::uint32_t kOptionLabel = 0x71660004;
+constexpr std::uint32_t kMaxLabelOptionBytes = 1 << 16;
 constexpr std::uint32_t kMaxSlotOptionBytes = 1 << 18;
 
 constexpr std::uint32_t kReplyAck = 1;
 constexpr std::uint32_t kReplyInfo = 3;
 constexpr std::uint32_t kReplySlots = 0x71660003;
+constexpr std::uint32_t kReplyLabel = 0x71660004;
 constexpr std::uint32_t kReplyErrorBit = 1U << 31;
 constexpr std::uint32_t kReplyErrorUnsupported = kReplyErrorBit + 1;
 constexpr std::uint32_t kReplyErrorPolicy = kReplyErrorBit + 2;

@@ -4,9 +4,8 @@
 
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
-#include "libvirt/devices/alias_monitor.h"
+#include "formats/domain_xml/writable_disks.h"
 #include "libvirt/devices/disk_verifier.h"
-#include "libvirt/devices/job_target_guard.h"
 #include "libvirt/devices/marker_writer.h"
 #include "libvirt/devices/snapshot_probe.h"
 #include "libvirt/devices/status_gate.h"
@@ -39,10 +38,7 @@ std::string describe_unclaimed_data_file(const std::string& xml, const std::stri
 class DeviceFollower : public SupervisorModule {
  public:
   explicit DeviceFollower(SupervisedDomain& domain)
-      : domain_(domain),
-        gate_(domain),
-        aliases_(domain.get_options(), domain.get_stored_xml()),
-        committed_xml_(domain.get_stored_xml()) {}
+      : domain_(domain), gate_(domain), committed_xml_(domain.get_stored_xml()) {}
 
   MonotonicTime update(MonotonicTime now) override {
     gate_.admit_write(now);
@@ -56,21 +52,13 @@ class DeviceFollower : public SupervisorModule {
     ControlChannel& control = domain_.get_control();
     // Without a commit, a guest that has got another VM's disk stays paused.
     const bool is_stored = control.get_directives().stored_device_sequence() == sequence_;
-    if (is_stored) {
-      aliases_.handle_commit();
-    }
-    const MonotonicTime check_time =
-        has_sent_devices_ ? aliases_.continue_check(now) : MonotonicTime::max();
-    domain_.set_problem("aliases", aliases_.get_problem());
-    // A switch is reported during its check, because a stop can follow it at once.
-    if (has_sent_devices_ && !aliases_.has_unchecked_hot_plug() && !aliases_.has_conflict() &&
-        !markers_.has_obsolete_marker(now)) {
+    if (has_sent_devices_ && !markers_.has_obsolete_marker(now)) {
       control.update_status([&](SupervisorStatus& status) {
         status.set_devices(devices_);
         status.set_device_sequence(sequence_);
       });
     }
-    if (!is_committed_ && is_stored && aliases_.can_continue_guest(now)) {
+    if (!is_committed_ && is_stored) {
       committed_xml_ = follow_devices(committed_xml_, committed_xml_, devices_);
       domain_.set_committed_xml(committed_xml_);
       is_committed_ = true;
@@ -80,8 +68,8 @@ class DeviceFollower : public SupervisorModule {
     if (!has_uncommitted_disks_) {
       verifier_.report_problem();
     }
-    return std::min({check_time, query_time, probe_time, stop_until_recorded(now),
-                     pause_until_committed(now), secure_disks(now)});
+    return std::min({query_time, probe_time, stop_until_recorded(now), pause_until_committed(now),
+                     secure_disks(now)});
   }
 
  private:
@@ -118,7 +106,6 @@ class DeviceFollower : public SupervisorModule {
     if (std::string devices = extract_devices(live_xml, has_snapshot_job, devices_);
         devices != devices_) {
       devices_ = std::move(devices);
-      aliases_.set_devices(devices_, now);
       ++sequence_;
       change_time_ = now;
       // An earlier report may be committed, also if this one undoes it.
@@ -137,10 +124,8 @@ class DeviceFollower : public SupervisorModule {
   // Invariant: the guest cannot write another image of a disk before the committed definition, or a
   // marker of the current image, names it or has a <mirror> without kUnreadyEpochAttribute.
   MonotonicTime stop_until_recorded(MonotonicTime now) {
-    MonotonicTime wakeup_time =
-        std::min(markers_.update(now), job_guard_.update(gate_.get_write_count(), now));
-    bool must_stop =
-        job_guard_.must_stop_qemu() || (markers_.has_unrecorded_switch() && has_uncommitted_disks_);
+    MonotonicTime wakeup_time = markers_.update(now);
+    bool must_stop = (markers_.has_unrecorded_switch() && has_uncommitted_disks_);
     if (has_uncommitted_disks_ && !markers_.has_marked_switch() &&
         now < change_time_ + kHotPlugStopTimeout) {
       must_stop |= domain_.get_status().state == "running";
@@ -151,7 +136,7 @@ class DeviceFollower : public SupervisorModule {
 
   // The guest is paused once, so that the operator can overrule it with `virsh resume`.
   MonotonicTime pause_until_committed(MonotonicTime now) {
-    const bool must_commit = has_uncommitted_disks_ || aliases_.has_conflict();
+    const bool must_commit = has_uncommitted_disks_;
     domain_.set_hold("devices", must_commit);
     if (const std::optional<Status> result = suspension_.take_result(); result && *result) {
       pause_time_ = MonotonicTime::max();
@@ -203,9 +188,7 @@ class DeviceFollower : public SupervisorModule {
   StatusGate gate_;
   DiskVerifier verifier_{domain_};
   SnapshotProbe snapshot_{domain_};
-  JobTargetGuard job_guard_{domain_};
   MarkerWriter markers_;
-  AliasMonitor aliases_;
   std::string committed_xml_;  // The VM's libvirt_xml, as far as its devices are concerned.
   Observation observation_;
   std::size_t live_xml_hash_ = 0;

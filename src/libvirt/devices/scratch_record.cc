@@ -5,7 +5,7 @@
 #include <climits>
 
 #include "base/os/files.h"
-#include "libvirt/disks/image_access.h"
+#include "images/image_access.h"
 #include "libvirt/disks/top_image.h"
 
 namespace qfence {

@@ -6,7 +6,7 @@
 #include "base/text.h"
 #include "formats/domain_xml/live_devices.h"
 #include "formats/domain_xml/writable_disks.h"
-#include "libvirt/disks/image_access.h"
+#include "images/image_access.h"
 
 namespace qfence {
 namespace {

@@ -6,7 +6,9 @@
 
 #include "base/os/files.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/disks/image_access.h"
+#include "images/image_access.h"
+#include "images/label_file.h"
+#include "images/qcow2_header.h"
 
 namespace qfence {
 namespace {
@@ -14,30 +16,8 @@ namespace {
 // Returns an empty string unless `image` is a qcow2 image with a backing file. QEMU cannot have
 // written an image that neither root nor its owner may read.
 Result<std::string> read_backing_name(const std::filesystem::path& image) {
-  constexpr std::uint32_t kMagic = 0x514649fb;
-  constexpr std::uint32_t kMaxNameBytes = 1023;
-  struct {
-    std::uint32_t magic;
-    std::uint32_t version;
-    std::uint64_t backing_offset;
-    std::uint32_t backing_size;
-  } header{};
-  const FileDescriptor file = open_image(image, O_RDONLY);
-  if (!file.is_open() || ::pread(file.get(), &header, sizeof(header), 0) < 0) {
-    const bool is_irrelevant =
-        errno == ENOENT || errno == ENOTDIR || errno == ENAMETOOLONG || errno == EACCES;
-    return is_irrelevant ? Result<std::string>() : make_errno_error("read " + image.string());
-  }
-  if (be32toh(header.magic) != kMagic || header.backing_offset == 0) {
-    return "";
-  }
-  std::string name(std::min(be32toh(header.backing_size), kMaxNameBytes), '\0');
-  const ssize_t size = ::pread(file.get(), name.data(), name.size(),
-                               static_cast<off_t>(be64toh(header.backing_offset)));
-  if (size < 0 && errno != EINVAL) {
-    return make_errno_error("read " + image.string());
-  }
-  return size == std::ssize(name) ? name : "";
+  return read_qcow2_header(image).map(
+      [](const Qcow2Header& header) { return header.backing_file; });
 }
 
 // Several snapshots in a row leave a chain, of which only the last overlay may have been written.
@@ -130,8 +110,9 @@ Result<std::filesystem::path> find_newer_overlay(
   }
   const auto siblings = list_siblings(base);
   QFENCE_RETURN_IF_ERROR(siblings);
+  const std::unordered_set<std::string> labeled_names = list_labeled_files(base.parent_path());
   for (const std::filesystem::path& path : *siblings) {
-    if (skipped_paths.contains(path)) {
+    if (skipped_paths.contains(path) || labeled_names.contains(path.filename())) {
       continue;
     }
     const auto lookup = find_file_status(path);
@@ -149,14 +130,6 @@ Result<std::filesystem::path> find_newer_overlay(
     }
   }
   return {};
-}
-
-Result<bool> has_backing_file(const std::filesystem::path& image,
-                              const std::filesystem::path& base) {
-  const auto lookup = find_file_status(base);
-  QFENCE_RETURN_IF_ERROR(lookup);
-  const std::optional<struct stat>& status = *lookup;
-  return status ? is_overlay_of(image, *status) : false;
 }
 
 Status check_backing_stores(pugi::xml_node disk) {

@@ -13,13 +13,10 @@
 namespace qfence {
 
 // Returns an overlay of `base` in its directory that is not older than it, or an empty path. An
-// older one was committed or abandoned before the VM's last write. Reads none of skipped_paths.
+// older one was committed or abandoned before the VM's last write. Reads none of skipped_paths,
+// and no file that has a label: that is another VM's image, or one that this VM has left.
 Result<std::filesystem::path> find_newer_overlay(
     const std::filesystem::path& base, const std::unordered_set<std::string>& skipped_paths);
-
-// Whether `base` is anywhere below `image`.
-Result<bool> has_backing_file(const std::filesystem::path& image,
-                              const std::filesystem::path& base);
 
 // libvirt follows a <backingStore> without a look at the image. Fails if that element of `disk`
 // omits a backing file that an image needs.

@@ -13,7 +13,7 @@
 
 #include "base/os/clock.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/disks/image_access.h"
+#include "images/image_access.h"
 
 namespace qfence {
 namespace {

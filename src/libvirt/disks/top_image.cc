@@ -11,9 +11,9 @@
 #include "formats/domain_xml/device_comparison.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
+#include "images/image_access.h"
 #include "libvirt/devices/scratch_record.h"
 #include "libvirt/disks/backing_chain.h"
-#include "libvirt/disks/image_access.h"
 #include "libvirt/disks/image_locks.h"
 
 namespace qfence {
@@ -68,18 +68,13 @@ Status check_overlays(pugi::xml_node disk, std::unordered_set<std::string> skipp
 
 }  // namespace
 
-Status check_top_images(const std::string& stored_xml, const std::vector<ActiveDisk>& active_disks,
-                        Epoch epoch) {
-  std::unordered_set<std::string> active_paths;
-  for (const ActiveDisk& active : active_disks) {
-    active_paths.insert(active.disk.identity);
-  }
+Status check_top_images(const std::string& stored_xml, Epoch epoch) {
   const std::string xml = remove_unready_mirrors(stored_xml, epoch);
   const pugi::xml_document document = parse_xml(xml);
   for (const pugi::xml_node disk : list_disks(document)) {
     if (is_writable(disk) && !disk.child("transient")) {
       QFENCE_RETURN_IF_ERROR(check_mirror(disk));
-      QFENCE_RETURN_IF_ERROR(check_overlays(disk, active_paths));
+      QFENCE_RETURN_IF_ERROR(check_overlays(disk, {}));
       QFENCE_RETURN_IF_ERROR(check_backing_stores(disk));
     }
   }

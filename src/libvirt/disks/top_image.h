@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
-#include "formats/domain_xml/active_disks.h"
 #include "libvirt/devices/switch_markers.h"
 
 namespace qfence {
@@ -12,10 +12,9 @@ namespace qfence {
 // Fails if the VM's last writes may be in an image that stored_xml does not name as a disk's
 // source: the image of a <mirror> that may be ready, a newer qcow2 overlay in the source's
 // directory, or any image if a marker has other disks. Also fails if a <backingStore> omits an
-// image, and with kSystem if a file cannot be examined. No file of active_disks is read. Blocks for
+// image, and with kSystem if a file cannot be examined. Blocks for
 // as long as the file system does.
-Status check_top_images(const std::string& stored_xml, const std::vector<ActiveDisk>& active_disks,
-                        Epoch epoch = {});
+Status check_top_images(const std::string& stored_xml, Epoch epoch = {});
 
 // Makes each of `images`, which a running domain writes, newer than the overlays that it has left.
 void touch_top_images(const ImagePaths& images);

@@ -8,10 +8,7 @@
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
 #include "libvirt/devices/domain_status.h"
-#include "libvirt/disks/alias_checker.h"
-#include "libvirt/disks/disk_record.h"
 #include "libvirt/disks/image_locks.h"
-#include "libvirt/disks/template_check.h"
 #include "libvirt/disks/top_image.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/launch/domain_creation.h"
@@ -44,6 +41,33 @@ void enforce_disk_check(ControlChannel& control, const Status& status) {
   }
 }
 
+// The daemon has begun to resolve the images before this process started. Even a paused QEMU can
+// write an image's metadata.
+void await_image_verdict(ControlChannel& control, MonotonicTime deadline = MonotonicTime::max()) {
+  control.wait_until([&] { return control.get_directives().has_image_verdict(); }, deadline);
+  if (const supervisor_pb::Response& verdict = control.get_directives().image_verdict();
+      verdict.has_failure()) {
+    control.exit_with_failure(verdict.failure().kind(), verdict.failure().message());
+  }
+}
+
+// The daemon resolves the normalized path, and QEMU opens the stated one.
+Status check_source_paths(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  for (const pugi::xml_node disk : list_disks(document)) {
+    const std::filesystem::path path = get_source_path(disk.child("source"));
+    if (std::error_code error;
+        is_writable(disk) && std::ranges::count(path, "..") != 0 &&
+        std::filesystem::weakly_canonical(path, error) !=
+            std::filesystem::weakly_canonical(path.lexically_normal(), error)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "disk {} has '..' after a symbolic link; use a path without '..'",
+                        path.string());
+    }
+  }
+  return {};
+}
+
 struct DomainProcesses {
   Process qemu;
   TpmEmulator tpm;  // Unset unless the domain has a persistent TPM.
@@ -71,12 +95,10 @@ Process attach_processes(DomainProcesses processes, ControlChannel& control) {
 
 // Only live_xml has the backing files that libvirt detected and the firmware that it selected.
 Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
-                                          const LibvirtDomain& domain, const std::string& live_xml,
-                                          const AliasChecker& alias_checker) {
+                                          const LibvirtDomain& domain,
+                                          const std::string& live_xml) {
   const pugi::xml_document document = parse_xml(live_xml);
   QFENCE_RETURN_IF_ERROR(check_devices(document, options.get_context()));
-  QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(live_xml).map_error(
-      [](Error error) { return Error{ErrorCode::kPermissionDenied, error.message}; }));
   Result<DomainProcesses> processes = find_processes(options, domain, live_xml);
   QFENCE_RETURN_IF_ERROR(processes);
   QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.location));
@@ -172,22 +194,16 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   control.report_progress();
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
   control.report_progress();
-  if (options.refreshes_pools) {
-    enforce_disk_check(control, refresh_incomplete_pools(options, xml));
-  }
-  const Result<std::vector<ActiveDisk>> foreign_disks =
-      read_foreign_disks(options.active_disks_path, options.name);
-  QFENCE_RETURN_IF_ERROR(foreign_disks);
-  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options));
-  // Even a paused QEMU can write an image's metadata.
-  enforce_disk_check(control, alias_checker.check_domain(xml));
-  enforce_disk_check(control, check_template_writes(list_disk_images(xml, "", false),
-                                                    *foreign_disks, options.pid_directory));
+  enforce_disk_check(control, refresh_incomplete_pools(options, xml));
+  enforce_disk_check(control, check_source_paths(xml));
+  // Another VM's image is not merely locked. A late verdict may wait for an NFS delegation, which
+  // the eviction reports.
+  await_image_verdict(control, read_monotonic_time() + 1s);
   // Until the NFS server has expired a dead host, listing a directory can block (image_locks.cc).
   auto open_images = evict_predecessor_with_timeout(xml, options.owner.epoch);
   QFENCE_RETURN_IF_ERROR(open_images);
-  enforce_disk_check(control, check_top_images(stored_xml, *foreign_disks, options.owner.epoch));
-  enforce_disk_check(control, check_disk_records(stored_xml, options.name, options.owner.epoch));
+  await_image_verdict(control);
+  enforce_disk_check(control, check_top_images(stored_xml, options.owner.epoch));
   if (has_persistent_tpm(xml)) {
     const TpmLocation source = find_tpm_source(xml);
     QFENCE_RETURN_IF_ERROR(
@@ -201,8 +217,7 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   QFENCE_RETURN_IF_ERROR(domain);
   const Result<std::string> live_xml = read_domain_xml(*domain);
   Result<DomainProcesses> processes =
-      live_xml ? check_live_domain(options, *domain, *live_xml, alias_checker)
-               : tl::unexpected(live_xml.error());
+      live_xml ? check_live_domain(options, *domain, *live_xml) : tl::unexpected(live_xml.error());
   if (!processes) {
     virDomainDestroy(domain->get());
     return tl::unexpected(processes.error());
@@ -228,11 +243,7 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
                       "libvirt would delete the TPM state of the adopted domain when it stops; "
                       "restart it with persistent_state='yes' in its TPM's <backend>");
   }
-  const Result<std::vector<ActiveDisk>> foreign_disks =
-      read_foreign_disks(options.active_disks_path, options.name);
-  QFENCE_RETURN_IF_ERROR(foreign_disks);
-  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options));
-  Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml, alias_checker);
+  Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml);
   QFENCE_RETURN_IF_ERROR(processes);
   QFENCE_RETURN_IF_ERROR(secure_running_disks(*domain, *xml));
   QFENCE_RETURN_IF_ERROR(remove_definition(*domain));
@@ -247,6 +258,7 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
 
 Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  await_image_verdict(control);
   std::string address = options.standby_uri;
   for (const std::string& storage_address : options.owner.storage_addresses) {
     address += kMigrationAddressSeparator + storage_address;

@@ -8,7 +8,7 @@
 #include <array>
 
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/disks/storage_object.h"
+#include "images/image_access.h"
 
 namespace qfence {
 namespace {
@@ -24,11 +24,13 @@ bool has_shared_file_system_type(const std::filesystem::path& path) {
 
 // A file system of any type is shared if it holds a writable disk of the VM.
 bool is_on_shared_file_system(const std::filesystem::path& path, const pugi::xml_document& domain) {
-  const std::optional<StorageObject> state = find_storage_object(path);
+  const auto state = find_file_status(path).value_or(std::nullopt);
   return has_shared_file_system_type(path) ||
          std::ranges::any_of(list_disks(domain), [&](pugi::xml_node disk) {
-           const auto image = find_storage_object(get_source_path(disk.child("source")));
-           return is_writable(disk) && state && image && image->device == state->device;
+           const auto image =
+               find_file_status(get_source_path(disk.child("source"))).value_or(std::nullopt);
+           return is_writable(disk) && state && image && S_ISREG(image->st_mode) &&
+                  image->st_dev == state->st_dev;
          });
 }
 

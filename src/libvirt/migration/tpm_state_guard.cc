@@ -9,8 +9,8 @@
 
 #include "base/os/files.h"
 #include "base/os/threads.h"
+#include "images/image_access.h"
 #include "libvirt/devices/domain_status.h"
-#include "libvirt/disks/image_access.h"
 
 namespace qfence {
 namespace {

@@ -14,9 +14,9 @@ void ControlChannel::send_line(std::string line) {
   send_packet(STDOUT_FILENO, line + "\n");
 }
 
-void ControlChannel::wait_until(const std::function<bool()>& predicate) {
-  while (!predicate()) {
-    receive_packet(1h);
+void ControlChannel::wait_until(const std::function<bool()>& predicate, MonotonicTime deadline) {
+  while (!predicate() && read_monotonic_time() < deadline) {
+    receive_packet(std::min<Duration>(deadline - read_monotonic_time(), 1h));
   }
 }
 

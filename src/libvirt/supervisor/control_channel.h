@@ -27,8 +27,9 @@ class ControlChannel {
   std::optional<std::string> take_line();
 
   const SupervisorDirectives& get_directives() const { return directives_; }
-  // Blocks until `predicate` holds, which it evaluates after each packet. Every line stays queued.
-  void wait_until(const std::function<bool()>& predicate);
+  // Blocks until `deadline`, or until `predicate` holds after a packet. Every line stays queued.
+  void wait_until(const std::function<bool()>& predicate,
+                  MonotonicTime deadline = MonotonicTime::max());
   // Sends the status if `change` has changed it.
   void update_status(const std::function<void(SupervisorStatus&)>& change);
   // Shows that a launch advances, which restarts its timeout.

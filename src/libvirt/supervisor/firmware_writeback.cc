@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/os/files.h"
-#include "libvirt/disks/image_access.h"
+#include "images/image_access.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/launch/firmware_state.h"
 

@@ -7,7 +7,7 @@
 
 #include "base/os/files.h"
 #include "formats/domain_xml/writable_disks.h"
-#include "libvirt/disks/image_access.h"
+#include "images/image_access.h"
 #include "libvirt/disks/image_locks.h"
 #include "libvirt/supervisor/cached_value.h"
 

@@ -12,7 +12,6 @@
 #include "libvirt/devices/device_follower.h"
 #include "libvirt/devices/scratch_record.h"
 #include "libvirt/devices/status_watch.h"
-#include "libvirt/disks/disk_record.h"
 #include "libvirt/freeze/guest_freezer.h"
 #include "libvirt/launch/domain_creation.h"
 #include "libvirt/launch/domain_start.h"
@@ -41,7 +40,6 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
   modules.push_back(make_boot_throttle(domain));
   modules.push_back(make_guest_monitor(domain));
   modules.push_back(make_domain_releaser(domain));
-  modules.push_back(make_disk_recorder(domain));
   modules.push_back(make_scratch_recorder(domain));
   modules.push_back(make_owner_keeper(domain));
   modules.push_back(make_firmware_writeback(domain));

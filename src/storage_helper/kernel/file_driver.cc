@@ -9,6 +9,7 @@
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
 #include "storage_helper/claim.h"
+#include "storage_helper/kernel/image_queries.h"
 #include "storage_helper/kernel/nfs/nfs_fence.h"
 #include "storage_helper/kernel/nfs/nfs_lock_expiry.h"
 #include "storage_helper/kernel/nfs/nfs_mount.h"
@@ -94,6 +95,10 @@ class FileDriver : public StorageDriver {
         "the mount is NFSv4, sends locks to the server, and never regains a lost one");
     return test_nfs_fence(
         *mount, fmt::format("{}/.qfence/test-{}", request.spec().path(), ::getpid()), reply);
+  }
+
+  Result<storage_pb::ImageFacts> query_image(const storage_pb::ImageQuery& query) override {
+    return run_image_query(query);
   }
 
   std::unique_ptr<SlotStore> open_slot_store(const std::string& cluster_id) override {

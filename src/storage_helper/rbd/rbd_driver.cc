@@ -13,6 +13,7 @@
 #include "storage_helper/claim.h"
 #include "storage_helper/rbd/blocklist.h"
 #include "storage_helper/rbd/ceph_client.h"
+#include "storage_helper/rbd/rbd_images.h"
 #include "storage_helper/rbd/rbd_slot_store.h"
 
 namespace qfence {
@@ -276,6 +277,12 @@ class RbdDriver : public StorageDriver {
     return get_client().map([&](const std::shared_ptr<CephClient>& client) {
       reply.set_osd_heartbeat_interval_s(client->get_integer_option("osd_heartbeat_interval"));
       reply.set_osd_heartbeat_grace_s(client->get_integer_option("osd_heartbeat_grace"));
+    });
+  }
+
+  Result<storage_pb::ImageFacts> query_image(const storage_pb::ImageQuery& query) override {
+    return get_client().and_then([&](const std::shared_ptr<CephClient>& client) {
+      return run_rbd_image_query(*client, query);
     });
   }
 

@@ -2,11 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <future>
-
+#include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
-#include "libvirt/disks/alias_checker.h"
+#include "formats/domain_xml/writable_disks.h"
 #include "libvirt/launch/domain_xml.h"
 
 namespace qfence::definition_changes {
@@ -68,10 +67,11 @@ struct FollowedVm {
 };
 
 // Paths with the same last character name one file.
-std::optional<StorageObject> resolve_by_suffix(const std::filesystem::path& path) {
-  return path.empty() ? std::nullopt
-                      : std::optional(StorageObject{
-                            .device = 1, .inode = static_cast<ino_t>(path.native().back())});
+// Whether a host must show that an image is no alias of one that the VM has left.
+bool needs_comparison(const std::string& xml) {
+  return std::ranges::any_of(list_disk_images(xml, "db", false), [&](const WritableDisk& image) {
+    return !find_aliased_image(parse_xml(xml), image.identity).empty();
+  });
 }
 
 TEST(PendingDefinitionTest, FollowsSourcesWhoseTargetsAreRenamedOrExchanged) {
@@ -99,16 +99,15 @@ TEST(PendingDefinitionTest, BackupKeepsTheSourceThatAnOperatorChose) {
   vm.report_devices(format_disk("vda", "/overlay", format_backing("/a")));
   vm.report_devices(format_disk("vda", "/a"));
   EXPECT_THAT(list_sources(prepare_start(vm.pending_xml)), ElementsAre("vda /restored"));
-  EXPECT_TRUE(AliasChecker({}, resolve_by_suffix).check_domain(vm.pending_xml));
+  EXPECT_FALSE(needs_comparison(vm.pending_xml));
 }
 
 TEST(PendingDefinitionTest, AliasOfAnImageStartsOnlyWhileThatImageIsCurrent) {
-  const AliasChecker checker({}, resolve_by_suffix);
   FollowedVm vm(format_disk("vda", "/a"), format_disk("vda", "/link/a"));
   vm.report_devices(format_disk("vda", "/overlay", format_backing("/a")));
-  EXPECT_FALSE(checker.check_domain(prepare_start(vm.pending_xml)));
+  EXPECT_TRUE(needs_comparison(prepare_start(vm.pending_xml)));
   vm.report_devices(format_disk("vda", "/a"));
-  EXPECT_TRUE(checker.check_domain(prepare_start(vm.pending_xml)));
+  EXPECT_FALSE(needs_comparison(prepare_start(vm.pending_xml)));
 }
 
 TEST(PendingDefinitionTest, TargetOfACopyIsUncertainUntilThePivot) {
@@ -133,19 +132,16 @@ TEST(PendingDefinitionTest, OtherServerAddressDoesNotStartAfterBlockCopy) {
 }
 
 TEST(PendingDefinitionTest, OtherPathNeedsComparisonWithAbandonedImageUntilItHasRun) {
-  const AliasChecker checker({}, [](const std::filesystem::path& path) {
-    return path == "/a" || path == "/overlay" ? std::nullopt : resolve_by_suffix(path);
-  });
   for (const char* target : {"vda", "sda"}) {
     FollowedVm vm(format_disk("vda", "/a"), format_disk(target, "/b"));
     vm.report_devices(format_disk("vda", "/overlay", format_backing("/a")));
     vm.report_devices(format_disk("vda", "/a"));
-    EXPECT_TRUE(checker.check_domain(vm.pending_xml));
+    EXPECT_FALSE(needs_comparison(vm.pending_xml));
     vm.report_devices(format_disk("vda", "/copy"));
-    EXPECT_FALSE(checker.check_domain(vm.pending_xml));
+    EXPECT_TRUE(needs_comparison(vm.pending_xml));
     vm.xml = vm.pending_xml;
     vm.report_devices(format_disk(target, "/b"));
-    EXPECT_TRUE(checker.check_domain(vm.xml));
+    EXPECT_FALSE(needs_comparison(vm.xml));
   }
 }
 
@@ -323,38 +319,6 @@ TEST(PreparedDefinitionTest, AdoptionNeedsTheTpmStateAndVariablesOfTheDomain) {
 TEST(PreparedDefinitionTest, RenamedCloneIsUnmanaged) {
   std::string xml = prepare_start(format_domain(""));
   EXPECT_FALSE(get_managed_epoch(xml.replace(xml.find(">db<"), 4, ">clone<")).is_set());
-}
-
-TEST(ImageAliasTest, ComparesVolumesJobTargetsAndBackingImages) {
-  const std::vector<ActiveDisk> disks{{"web", {"volume:pool/a"}},
-                                      {"web", {"/b", false, ImageRole::kBacking}}};
-  const AliasChecker checker(decode_active_disks(encode_active_disks(disks)).value(),
-                             resolve_by_suffix);
-  for (const std::string& disk : {format_disk("vda", "/a"), format_disk("vda", "/link/b"),
-                                  format_disk("vda", "/c", "<mirror><source file='/a'/></mirror>"),
-                                  std::string("<disk><source pool='other' volume='a'/></disk>")}) {
-    EXPECT_FALSE(checker.check_domain(format_domain(disk))) << disk;
-  }
-  EXPECT_TRUE(checker.check_domain(
-      format_domain(format_disk("vda", "/c", format_backing("/b")) +
-                    format_disk("vdb", "/b", "<transient shareBacking='yes'/>"))));
-}
-
-TEST(ImageAliasTest, FindsFileBetweenPathsThatHang) {
-  std::vector<ActiveDisk> disks;
-  disks.reserve(101);
-  for (int index = 0; index <= 100; ++index) {
-    disks.push_back({"web", {index == 50 ? "/san/a" : fmt::format("/hung/{}/b", index)}});
-  }
-  std::promise<void> recovery;
-  const AliasChecker checker(
-      disks, [future = recovery.get_future().share()](const std::filesystem::path& path) {
-        if (path.native().starts_with("/hung")) {
-          future.wait();
-        }
-        return resolve_by_suffix(path);
-      });
-  EXPECT_FALSE(checker.check_domain(format_domain(format_disk("vda", "/link/a"))));
 }
 
 }  // namespace

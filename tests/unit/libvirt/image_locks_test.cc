@@ -6,7 +6,7 @@
 #include <future>
 
 #include "base/os/files.h"
-#include "libvirt/disks/image_access.h"
+#include "images/image_access.h"
 #include "libvirt/launch/start_failure.h"
 
 namespace qfence {

@@ -1,6 +1,6 @@
 // What a supervisor does to the files of a running guest.
 
-#include "libvirt/disks/image_access.h"
+#include "images/image_access.h"
 #include "libvirt/disks/image_locks.h"
 #include "libvirt/supervisor/firmware_writeback.h"
 #include "libvirt/supervisor/owner_keeper.h"

@@ -12,7 +12,7 @@ namespace {
 class TopImageTest : public ImageFixture {
  protected:
   static std::string check_disk(const std::string& path, const std::string& children = "") {
-    return get_message(check_top_images(make_xml(path, children), {}));
+    return get_message(check_top_images(make_xml(path, children)));
   }
 
   static std::string make_backing_store(const std::string& path) {
@@ -54,25 +54,24 @@ TEST_F(TopImageTest, SourceIsCurrentUntilItsJobIsReady) {
   };
   const std::string unready = follow_devices(make_xml(base), make_xml(base), make_devices(""));
   const std::string ready = follow_devices(unready, unready, make_devices("ready='yes'"));
-  EXPECT_TRUE(check_top_images(unready, {}, Epoch(4)));
-  EXPECT_FALSE(check_top_images(ready, {}, Epoch(4)));
+  EXPECT_TRUE(check_top_images(unready, Epoch(4)));
+  EXPECT_FALSE(check_top_images(ready, Epoch(4)));
   EXPECT_FALSE(check_replacement(ready, unready, "db"))
       << "an export from before the job was ready";
-  EXPECT_FALSE(check_top_images(unready, {}, Epoch(nbd::kFirstRestoredEpoch)))
-      << "a restored backup";
+  EXPECT_FALSE(check_top_images(unready, Epoch(nbd::kFirstRestoredEpoch))) << "a restored backup";
   EXPECT_FALSE(check_top_images(follow_devices(make_xml("/copy"), make_xml(base), make_devices("")),
-                                {}, Epoch(4)))
+                                Epoch(4)))
       << "a pending definition with the incomplete copy";
 
   ASSERT_TRUE(write_switch_markers({base}, make_devices("")));
-  EXPECT_TRUE(check_top_images(make_xml(base), {}, Epoch(4)));
+  EXPECT_TRUE(check_top_images(make_xml(base), Epoch(4)));
   ASSERT_TRUE(write_switch_markers({base}, make_devices("ready='yes'")));
-  EXPECT_FALSE(check_top_images(unready, {}, Epoch(4)));
+  EXPECT_FALSE(check_top_images(unready, Epoch(4)));
 }
 
 TEST_F(TopImageTest, ConcludedJobMayHavePivoted) {
   const std::string xml = make_xml(create_image("base"), "<mirror><source file='/copy'/></mirror>");
-  EXPECT_FALSE(check_top_images(mark_unready_mirrors(xml, false, Epoch(3)), {}, Epoch(4)));
+  EXPECT_FALSE(check_top_images(mark_unready_mirrors(xml, false, Epoch(3)), Epoch(4)));
 }
 
 TEST_F(TopImageTest, SwitchAfterAnUnreadyMirrorMustBeRecorded) {

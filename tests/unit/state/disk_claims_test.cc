@@ -137,19 +137,6 @@ TEST_F(DiskClaimsTest, DiskMovesToAnotherVmOnlyAfterStopAndAboveItsEpoch) {
   EXPECT_GT(get_vm("b").epoch, last_epoch);
 }
 
-TEST_F(DiskClaimsTest, ActiveDisksOmitPendingDefinitionsStoppedVmsAndNetworkDisks) {
-  execute(make_command("a", kFile));
-  execute(make_command("b", "<source protocol='nbd'/>"));
-  settle();
-  execute("apply_vms { replace_disks: true " +
-          make_definition("a", "<source file='/srv/next.img'/>") + "}");
-  EXPECT_THAT(list_active_disks(get_state()),
-              testing::ElementsAre(ActiveDisk{"a", {"/srv/a.img"}}));
-  execute("disable_vm { vm: 'a' }");
-  settle();
-  EXPECT_THAT(list_active_disks(get_state()), testing::IsEmpty());
-}
-
 TEST_F(DiskClaimsTest, RemovedVmKeepsItsDiskUntilItsStopIsConfirmed) {
   execute(make_command("a", kFile));
   settle();

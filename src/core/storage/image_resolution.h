@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "core/state/cluster_state.h"
+#include "core/storage/storage_helper.pb.h"
+
+namespace qfence {
+
+// The Request.datastore of the helper for all images outside RBD datastores.
+inline constexpr std::uint64_t kImageHelperId = ~std::uint64_t{0};
+
+// One evaluation of a host's image tasks, and its effects.
+struct ImageRound {
+  const ClusterState& state;
+  const Host& host;
+  MonotonicTime now;
+  std::uint64_t& last_request_id;
+  std::vector<storage_pb::Request> requests;
+  MonotonicTime next_wakeup = MonotonicTime::max();
+};
+
+// Returns a query for each image that the domain can write, and for those below them.
+std::vector<storage_pb::ImageQuery> list_image_queries(const cluster_pb::VmSpec& spec);
+
+// Asks the storage helpers about some images of one VM, and about those that their headers name.
+// Each has one outstanding request, which is repeated after a failure. Performs no I/O.
+class ImageResolution {
+ public:
+  ImageResolution() = default;
+  explicit ImageResolution(std::vector<storage_pb::ImageQuery> queries);
+
+  // Returns whether `reply` belongs to this object.
+  bool handle_reply(const storage_pb::Reply& reply);
+  void send_requests(ImageRound& round, const Vm& vm);
+  // Stores `label` on each resolved image that needs it.
+  void request_labels(const storage_pb::ImageLabel& label);
+
+  bool is_resolved() const;
+  // Whether an image was resolved after the last request_labels().
+  bool has_unlabeled_facts() const { return has_unlabeled_facts_; }
+  std::vector<storage_pb::ImageFacts> list_facts() const;
+  // Whether a first attempt to resolve or to label an image is outstanding.
+  bool is_busy() const;
+  // Why an image could not be resolved. It omits a failure that QEMU would outwait too.
+  std::optional<Error> find_error() const;
+
+ private:
+  struct Task {
+    storage_pb::ImageQuery query;
+    std::optional<storage_pb::ImageFacts> facts;
+    std::uint64_t request_id = 0;  // Set while a reply is outstanding.
+    MonotonicTime send_time;
+    int failure_count = 0;  // Since the last success.
+    std::optional<Error> error;
+    bool is_rbd = false;
+
+    bool is_complete() const { return facts && !query.has_new_label(); }
+  };
+
+  void add_task(storage_pb::ImageQuery query);
+
+  std::vector<Task> tasks_;
+  bool has_unlabeled_facts_ = false;
+};
+
+}  // namespace qfence

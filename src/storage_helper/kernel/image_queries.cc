@@ -1,0 +1,105 @@
+#include "storage_helper/kernel/image_queries.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <openssl/sha.h>
+
+#include <span>
+
+#include "base/os/files.h"
+#include "core/storage/image_labels.h"
+#include "images/image_access.h"
+#include "images/image_resolver.h"
+#include "images/label_file.h"
+#include "images/pool_volumes.h"
+#include "storage_helper/kernel/shard_labels.h"
+
+namespace qfence {
+namespace {
+
+using storage_pb::ImageFacts;
+using storage_pb::ImageQuery;
+
+// The exports of the block service have one namespace, whether or not a source names the shard.
+std::string find_export_name(const ImageQuery& query) {
+  constexpr std::string_view kPrefix = "nbd:";
+  const std::string& source = query.image().source();
+  const std::size_t server_index = source.rfind('@');
+  if (!source.starts_with(kPrefix) ||
+      (server_index != std::string::npos &&
+       std::ranges::count(query.shard_addresses(), source.substr(server_index + 1)) == 0)) {
+    return {};
+  }
+  return source.substr(0, server_index).substr(kPrefix.size());
+}
+
+// Reading all of a template would delay a recovery by seconds. The samples cover its size, a qcow2
+// image's first tables, and the superblock of a raw image's first file system.
+Status set_content_key(ImageFacts& facts) {
+  constexpr off_t kHeadBytes = 2 << 20;
+  constexpr off_t kSampleBytes = 4096;
+  constexpr off_t kSampleCount = 256;
+  const FileDescriptor file = open_image(facts.canonical_path(), O_RDONLY);
+  const off_t size = ::lseek(file.get(), 0, SEEK_END);
+  std::string samples(kHeadBytes + kSampleCount * kSampleBytes, '\0');
+  bool has_failed = ::pread(file.get(), samples.data(), kHeadBytes, 0) < 0;
+  for (off_t index = 0; index < kSampleCount; ++index) {
+    const off_t offset = std::max<off_t>(size - kSampleBytes, 0) / (kSampleCount - 1) * index;
+    has_failed |=
+        ::pread(file.get(), &samples[kHeadBytes + index * kSampleBytes], kSampleBytes, offset) < 0;
+  }
+  if (has_failed) {
+    return make_errno_error("read " + facts.canonical_path());
+  }
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  ::SHA256(reinterpret_cast<const unsigned char*>(samples.data()), samples.size(), digest.data());
+  cluster_pb::ResolvedImage& image = *facts.mutable_image();
+  image.add_alias_keys(image.storage_key());
+  image.set_storage_key(
+      fmt::format("content:{}/{:02x}", size, fmt::join(std::span(digest).first(12), "")));
+  image.set_is_stable_key(true);
+  image.set_is_local(false);
+  return {};
+}
+
+Status compare_sources(const ImageQuery& query, ImageFacts& facts) {
+  ImageQuery other;
+  other.set_libvirt_pid_directory(query.libvirt_pid_directory());
+  for (const std::string& source : query.compared_sources()) {
+    // A volume's file may lie on storage that hangs. Its label names it.
+    if (source.starts_with("volume:") &&
+        !derive_volume_path(query.libvirt_pid_directory(), source).starts_with("/dev/")) {
+      continue;
+    }
+    other.mutable_image()->set_source(source);
+    const Result<ImageFacts> other_facts = resolve_image(other);
+    QFENCE_RETURN_IF_ERROR(other_facts);
+    if (have_overlap(facts.image(), other_facts->image())) {
+      facts.set_overlapping_source(source);
+      break;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ImageFacts> run_image_query(const ImageQuery& query) {
+  if (const std::string name = find_export_name(query); !name.empty()) {
+    return query_shard_label(query, name);
+  }
+  if (query.has_new_label()) {
+    return write_label_file(locate_image(query), query.new_label()).map([] {
+      return ImageFacts();
+    });
+  }
+  Result<ImageFacts> facts = resolve_image(query);
+  QFENCE_RETURN_IF_ERROR(facts);
+  if (query.may_be_template() && facts->image().is_local() &&
+      facts->image().storage_key().starts_with("file:")) {
+    QFENCE_RETURN_IF_ERROR(set_content_key(*facts));
+  }
+  return compare_sources(query, *facts).map([&] { return *facts; });
+}
+
+}  // namespace qfence

@@ -1,0 +1,1 @@
+qfence_add_unit_test(images qfence_cluster_model qfence_agent qfence_kernel_storage_helper)
