@@ -29,7 +29,7 @@ def main() -> None:
                 for owner, cookie, _ in dict(image.list_lockers()).get("lockers", []):
                     pool.execute(f"rbd_header.{image.id()}", "lock", "break_lock",
                                  encode_break_request(owner, cookie))
-                # A replaying guest takes a blank sector 8 for its first start, and skips the replay.
+                # A replaying guest takes a blank sector 8 for its first start, with no replay.
                 pool.write(f"{image.stat()['block_name_prefix']}.{0:016x}", bytes(512), 8 * 512)
 
         list(executor.map(reset_image, (f"vm{index}" for index in range(options.image_count))))

@@ -3,7 +3,7 @@
 import argparse
 import json
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import rados  # type: ignore[import]
 
@@ -27,7 +27,7 @@ def main() -> None:
 
         for index in range(OBJECT_COUNT):
             pool.write_full(f"probe{index}", b"\xa5" * READ_BYTES)
-        reads = []
+        reads: list[Future[tuple[float, float]]] = []
         end_time = time.time() + options.duration_s
         while time.time() < end_time:
             reads.append(executor.submit(time_read, len(reads)))

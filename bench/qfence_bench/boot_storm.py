@@ -12,14 +12,14 @@ from contextlib import contextmanager
 from pathlib import Path
 from unittest.mock import patch
 
-from qfence_lab.boot_load import BootLoad
 from qfence_lab.boot_storm import compute_limit_s, read_boot_times
-from qfence_lab.evidence import NS_PER_MS, NS_PER_S, Evidence
+from qfence_lab.evidence import NS_PER_MS, NS_PER_S
 from qfence_lab.fleet import make_event, make_small_fleet
 from qfence_lab.lab import Lab
 from qfence_lab.percentiles import compute_percentiles
 from qfence_lab.processes import get_program_path
 from qfence_lab.scenario import DEFAULT_FAILOVER_DELAY_MS, DEFAULT_LEASE_MS
+from qfence_lab.scenario_parser import parse_scenario
 from qfence_lab.schema import Table
 
 from .trial import Measurement, PromiseViolation, Trial
@@ -112,27 +112,22 @@ def _measure_variant(trial: Trial, name: str, document: Table, target_ms: float 
         begin_ns, times = read_boot_times(evidence)
         if len(times) < evidence.summary["recovered_vm_count"]:
             raise PromiseViolation(f"only {len(times)} VMs were ready; see {evidence.directory}")
-        groups = {group["name"]: group for group in document["vms"]}
-        for label, min_priority, factor in (("top priority", TOP_PRIORITY, 1.25), ("last VM", 0, 1.1)):
-            vm_groups = {vm: group for vm in times
-                         if (group := groups[vm.rpartition("-")[0]]).get("priority", 500) >= min_priority}
-            limit_s = sum(compute_limit_s(load, count, document["storage"]) for load, count in Counter(
-                BootLoad(group["boot_load"], group.get("boot_load_stride", 1))
-                for group in vm_groups.values()).items())
-            yield Measurement(f"{name}: {label} ready ({len(vm_groups)} VMs)",
-                              max(times[vm].ready_s for vm in vm_groups), "s",
+        for label, priority, factor in (("top priority", TOP_PRIORITY, 1.25), ("last VM", 0, 1.1)):
+            loads = {vm.name: vm.boot_load for vm in parse_scenario(document).vms
+                     if vm.name in times and vm.boot_load and vm.fields["priority"] >= priority}
+            limit_s = sum(compute_limit_s(load, count, document["storage"])
+                          for load, count in Counter(loads.values()).items())
+            yield Measurement(f"{name}: {label} ready ({len(loads)} VMs)",
+                              max(times[vm].ready_s for vm in loads), "s",
                               target_ms and factor * limit_s, limit_s)
         yield Measurement(f"{name}: last first write, after the fault",
-                          _get_downtime_s(evidence), "s", target_ms and 110)
+                          evidence.summary["downtime_ms"]["max"] / 1000, "s", target_ms and 110)
     end_ns = begin_ns + max(boot.ready_s for boot in times.values()) * NS_PER_S
-    percentiles = compute_percentiles(latency_ns / NS_PER_MS for time_ns, latency_ns
-                                      in latencies_ns.items() if begin_ns <= time_ns <= end_ns) or {}
+    percentiles = compute_percentiles(
+        latency_ns / NS_PER_MS for time_ns, latency_ns in latencies_ns.items()
+        if begin_ns <= time_ns <= end_ns) or {}
     yield Measurement(f"{name}: a running VM's read, p50", percentiles["p50"], "ms")
     yield Measurement(f"{name}: a running VM's read, p99", percentiles["p99"], "ms", target_ms)
-
-
-def _get_downtime_s(evidence: Evidence) -> float:
-    return float(evidence.summary["downtime_ms"]["max"]) / 1000
 
 
 async def _probe_read_latency(lab: Lab, latencies_ns: dict[int, int]) -> None:
@@ -146,7 +141,8 @@ async def _probe_read_latency(lab: Lab, latencies_ns: dict[int, int]) -> None:
 
     async def send_reads() -> None:
         while True:
-            writer.write(struct.pack(">IHHQQI", 0x25609513, 0, 0, time.monotonic_ns(), 0, PROBE_BYTES))
+            writer.write(
+                struct.pack(">IHHQQI", 0x25609513, 0, 0, time.monotonic_ns(), 0, PROBE_BYTES))
             await asyncio.sleep(PROBE_INTERVAL_S)
     lab.background_tasks.start_task(send_reads())
     try:

@@ -1,6 +1,7 @@
 """The limit of a boot storm, and the times that its evidence shows."""
 
 import csv
+import math
 from typing import NamedTuple
 
 from .boot_load import HEARTBEAT_OFFSET, SECTOR_BYTES, BootLoad, read_boot_requests
@@ -16,10 +17,10 @@ class BootTimes(NamedTuple):
 
 def compute_limit_s(load: BootLoad, vm_count: int, storage: Table) -> float:
     """The least time in which the storage serves vm_count boots."""
-    byte_rate, request_rate = storage.get("max_bytes_per_s"), storage.get("max_requests_per_s")
-    return vm_count * sum(
-        max(request.sector_count * SECTOR_BYTES / byte_rate if byte_rate else 0.0,
-            1 / request_rate if request_rate else 0.0) for request in read_boot_requests(load))
+    byte_rate: float = storage.get("max_bytes_per_s") or math.inf
+    request_rate: float = storage.get("max_requests_per_s") or math.inf
+    return vm_count * sum(max(request.sector_count * SECTOR_BYTES / byte_rate, 1 / request_rate)
+                          for request in read_boot_requests(load))
 
 
 def read_boot_times(evidence: Evidence) -> tuple[int, dict[str, BootTimes]]:
@@ -39,4 +40,5 @@ def read_boot_times(evidence: Evidence) -> tuple[int, dict[str, BootTimes]]:
                     ready_times_ns.setdefault(row["disk"], int(row["time_ns"]))
     return begin_ns, {
         name: BootTimes((restarts[name].write_times_ns[0] - begin_ns) / NS_PER_S,
-                        (time_ns - begin_ns) / NS_PER_S) for name, time_ns in ready_times_ns.items()}
+                        (time_ns - begin_ns) / NS_PER_S)
+        for name, time_ns in ready_times_ns.items()}

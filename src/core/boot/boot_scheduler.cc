@@ -20,6 +20,8 @@ constexpr double kStormFraction = 0.2;
 // exceed neither this part of the storm nor this multiple of the window.
 constexpr double kFinalStormFraction = 0.25;
 constexpr double kFinalWindowFactor = 2;
+// At least this part of a storm runs, also if it has many small priorities.
+constexpr double kMinStormFraction = 0.05;
 // One boot uses the storage while the end of the other one is detected.
 constexpr double kMinWindow = 2;
 constexpr double kFirstWriteMargin = 1.3;
@@ -129,8 +131,13 @@ BootScheduler::Windows BootScheduler::compute_windows(const std::vector<Boot>& b
       static_cast<double>(std::ranges::count(boots, boots.front().priority, &Boot::priority));
   const bool is_final =
       first_count <= std::min(kFinalStormFraction * peak_count, kFinalWindowFactor * window);
-  return {is_final ? std::max(window, first_count) : window,
-          std::max(1.0, kLowerPriorityGain * saturating_count)};
+  // Too few boots of one priority cannot keep the storage busy, whatever their latency.
+  const double replenishing_count =
+      2 * first_count <= window ? std::min(window, estimator_.get_replenishing_count()) : 0;
+  const double independent_count = estimator_.get_independent_count();
+  return {std::max({window, is_final ? first_count : 0, independent_count}),
+          std::max({1.0, kMinStormFraction * peak_count, kLowerPriorityGain * saturating_count,
+                    replenishing_count, independent_count})};
 }
 
 }  // namespace qfence

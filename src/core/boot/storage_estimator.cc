@@ -15,6 +15,14 @@ constexpr std::size_t kSamplingRoundCount = 4;
 constexpr double kAssumedBaseLatencyS = 0.0005;
 // A storage that delivers less than this part of its highest throughput is not saturated.
 constexpr double kUnsaturatedUtilization = 0.6;
+constexpr int kMeanRoundCount = 4;
+constexpr double kTargetUtilization = 0.85;
+// Boots are independent if this part of them has gained less than this factor, in this many rounds.
+constexpr double kComparedFraction = 0.5;
+constexpr double kMaxIndependentGain = 1.25;
+constexpr int kComparedRoundCount = 3;
+// That evidence lasts for this long, and three times as long at each repetition.
+constexpr int kFirstHoldRoundCount = 40;
 constexpr double kIdleLatencyFactor = 1.1;
 constexpr double kLatencyTolerance = 1.3;
 // The consecutive rounds that refute an assumed base latency while boots are throttled, and a
@@ -27,12 +35,11 @@ constexpr int kMeasurementRefutationCount = 8;
 void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
   Round round{.reported_count = static_cast<double>(loads.size()),
               .has_throttled_boots = std::ranges::any_of(loads, &BootLoad::is_throttled)};
-  double boot_count = 0;
   std::vector<double> latencies_s;
   for (const BootLoad& load : loads) {
     round.request_rate += load.request_rate;
     round.byte_rate += load.byte_rate;
-    boot_count += load.is_busy && load.request_rate > 0 ? 1 : 0;
+    round.boot_count += load.is_busy && load.request_rate > 0 ? 1 : 0;
     if (load.is_busy && load.read_rate > 0 && load.read_depth > 0) {
       latencies_s.push_back(load.read_depth / load.read_rate);
     }
@@ -51,12 +58,14 @@ void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
     rounds_.pop_front();
   }
   count_started_boots(loads);
-  const double headroom = max_request_rate_ / round.request_rate;
+  update_replenishing_count();
+  update_independent_count();
+  const double max_request_rate = max_request_rate_;
   const bool is_refuted = update_base_latency();
-  const double count = boot_count * get_base_latency_s() / round.latency_s;
+  const double count = round.boot_count * get_base_latency_s() / round.latency_s;
   double& average = estimate_.saturating_count;
   if (is_refuted) {
-    average = count * headroom;
+    average = count * max_request_rate / get_request_rate();
   } else if (average > 0 && round.has_throttled_boots) {
     // Without a queue, the count is only a lower bound.
     average = round.latency_s <= kIdleLatencyFactor * get_base_latency_s()
@@ -65,6 +74,44 @@ void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
   } else if (rounds_.size() >= kSamplingRoundCount || estimate_.base_latency_s > 0 ||
              round.latency_s > 2 * rounds_.front().latency_s) {
     average = count;  // Earlier rounds only show whether the latency rises with the load.
+  }
+}
+
+void StorageEstimator::update_replenishing_count() {
+  Round mean;
+  for (const Round& round : rounds_ | std::views::reverse | std::views::take(kMeanRoundCount)) {
+    mean.request_rate += round.request_rate / kMeanRoundCount;
+    mean.byte_rate += round.byte_rate / kMeanRoundCount;
+    mean.boot_count += round.boot_count / kMeanRoundCount;
+  }
+  max_mean_.request_rate = std::max(max_mean_.request_rate, mean.request_rate);
+  max_mean_.byte_rate = std::max(max_mean_.byte_rate, mean.byte_rate);
+  const double utilization = std::max(mean.request_rate / max_mean_.request_rate,
+                                      mean.byte_rate / std::max(1.0, max_mean_.byte_rate));
+  replenishing_count_ = mean.boot_count * kTargetUtilization / utilization;
+}
+
+// A limit for each disk, or a server that executes a client's requests in turn, also makes reads
+// wait. But the guests that remain after a throttle are then no faster than before.
+void StorageEstimator::update_independent_count() {
+  hold_round_count_ = std::max(0, hold_round_count_ - 1);
+  if (hold_round_count_ > 0 || rounds_.size() <= kComparedRoundCount) {
+    return;
+  }
+  const auto latest = rounds_.end() - kComparedRoundCount;
+  const Round& before = *std::ranges::max_element(
+      latest - std::min<std::ptrdiff_t>(kMeanRoundCount, latest - rounds_.begin()), latest, {},
+      &Round::boot_count);
+  const auto has_gained_nothing = [&](const Round& round) {
+    const double fraction = round.boot_count / before.boot_count;
+    const double gain = round.request_rate / before.request_rate / fraction;
+    return round.has_throttled_boots && fraction <= kComparedFraction &&
+           gain <= kMaxIndependentGain && gain >= 1 / kMaxIndependentGain;
+  };
+  if (std::all_of(latest, rounds_.end(), has_gained_nothing)) {
+    independent_count_ = before.boot_count;
+    hold_round_count_ = last_hold_round_count_ =
+        std::max(kFirstHoldRoundCount, 3 * last_hold_round_count_);
   }
 }
 

@@ -28,6 +28,10 @@ class StorageEstimator {
   const StorageEstimate& get_estimate() const { return estimate_; }
   // An assumption, until the estimate has one.
   double get_base_latency_s() const;
+  // The number of boots that would restore the highest throughput, at their present rates.
+  double get_replenishing_count() const { return replenishing_count_; }
+  // A number of boots that have recently run together without slowing each other, or zero.
+  double get_independent_count() const { return hold_round_count_ > 0 ? independent_count_ : 0; }
   // The mean of the recent rounds.
   double get_request_rate() const;
 
@@ -36,11 +40,14 @@ class StorageEstimator {
     double latency_s = 0;
     double request_rate = 0;
     double byte_rate = 0;
+    double boot_count = 0;  // Busy and measured.
     double reported_count = 0;
     double started_count = 0;  // Also those whose first sample came in a later round.
     bool has_throttled_boots = false;
   };
 
+  void update_replenishing_count();
+  void update_independent_count();
   void count_started_boots(std::span<const BootLoad> loads);
   // Returns whether the throttles have proved to leave the storage unused.
   bool update_base_latency();
@@ -49,6 +56,11 @@ class StorageEstimator {
   std::deque<Round> rounds_;  // The recent ones that had reads, oldest first.
   double max_request_rate_ = 0;
   double max_byte_rate_ = 0;
+  Round max_mean_;  // The highest rates that several consecutive rounds have had on average.
+  double replenishing_count_ = 0;
+  double independent_count_ = 0;
+  int hold_round_count_ = 0;  // For which independent_count_ still applies.
+  int last_hold_round_count_ = 0;
 };
 
 }  // namespace qfence

@@ -79,6 +79,11 @@ TEST(BootStormTest, CorrectsBaseLatencyThatCacheHasLowered) {
             1.25 * simulate_without_admission(storm).last_time_s);
 }
 
+TEST(BootStormTest, SoonReleasesBootsThatWaitOnlyForTheirOwnRequests) {
+  const Storm storm = make_storm(40, {.serial_time_s = 0.0003});
+  EXPECT_LE(simulate_storm(storm).last_time_s, simulate_without_admission(storm).last_time_s + 1);
+}
+
 TEST(BootStormTest, KeepsTargetsWhenStorageEndsItsBurst) {
   expect_targets_on_fifo_storage(make_storm(60, {.byte_rate = 375e6, .burst_time_s = 4}));
 }
@@ -143,6 +148,8 @@ TEST(BootStormTest, DISABLED_PrintsLargeStorms) {
       {"300 with a menu and CPU time",
        {{{60, 900, BootKind::kAfterCrash, 5, 5}, {240, 500, BootKind::kAfterCrash, 5, 5}},
         {.byte_rate = 2e9, .latency_s = 0.0002}}},
+      {"100, 1 GB/s, 2,500 requests/s for each",
+       make_storm(100, {.byte_rate = 1e9, .serial_time_s = 0.0004})},
       {"60 clean, 4,000 requests/s, 5 ms",
        {{{15, 900, BootKind::kClean}, {45, 500, BootKind::kClean}},
         {.request_rate = 4000, .latency_s = 0.005}}}};

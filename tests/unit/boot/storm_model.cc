@@ -70,6 +70,7 @@ struct Guest {
   std::size_t next_index = 0;
   std::uint32_t pending_count = 0;
   double next_issue_time_s = 0;
+  double completion_time_s = 0;
   bool is_wakeup_scheduled = false;
   bool is_done = false;
   bool was_throttled = false;
@@ -260,8 +261,13 @@ class StormSimulation {
         storm_.storage.latency_s / (now_s_ < storm_.storage.cache_time_s ? 20 : 1);
     storage_free_time_s_ =
         std::max(storage_free_time_s_, now_s_) + get_service_time(request.content) / speed;
-    schedule_event(storage_free_time_s_ + latency_s * (0.5 + draw_fraction()),
-                   EventKind::kCompleted, request);
+    double time_s = storage_free_time_s_ + latency_s * (0.5 + draw_fraction());
+    if (storm_.storage.serial_time_s > 0) {
+      double& completion_time_s = guests_[request.guest_index].completion_time_s;
+      time_s = completion_time_s =
+          std::max(time_s, completion_time_s + storm_.storage.serial_time_s);
+    }
+    schedule_event(time_s, EventKind::kCompleted, request);
   }
 
   void complete_request(const Request& request) {

@@ -27,6 +27,7 @@ struct StorageModel {
   bool is_fair = false;       // Round-robin between guests instead of FIFO.
   double burst_time_s = 0;    // For this long, the storage is twice as fast.
   double cache_time_s = 0;    // For this long, its latency is a twentieth.
+  double serial_time_s = 0;   // The least time between two completions of one guest.
 };
 
 struct Storm {
