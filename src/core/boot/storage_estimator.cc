@@ -58,6 +58,7 @@ void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
     rounds_.pop_front();
   }
   count_started_boots(loads);
+  evaluate_trial();
   update_replenishing_count();
   update_independent_count();
   const double max_request_rate = max_request_rate_;
@@ -77,13 +78,35 @@ void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
   }
 }
 
-void StorageEstimator::update_replenishing_count() {
+StorageEstimator::Round StorageEstimator::compute_mean(std::size_t round_count) const {
+  const auto count =
+      std::min<std::ptrdiff_t>(std::ssize(rounds_), static_cast<std::ptrdiff_t>(round_count));
+  const double weight = 1 / static_cast<double>(count);
   Round mean;
-  for (const Round& round : rounds_ | std::views::reverse | std::views::take(kMeanRoundCount)) {
-    mean.request_rate += round.request_rate / kMeanRoundCount;
-    mean.byte_rate += round.byte_rate / kMeanRoundCount;
-    mean.boot_count += round.boot_count / kMeanRoundCount;
+  for (const Round& round : rounds_ | std::views::reverse | std::views::take(count)) {
+    mean.request_rate += weight * round.request_rate;
+    mean.byte_rate += weight * round.byte_rate;
+    mean.boot_count += weight * round.boot_count;
   }
+  return mean;
+}
+
+// If far more boots get no more throughput, then the storage has become slower, and was saturated.
+void StorageEstimator::evaluate_trial() {
+  const Round mean = compute_mean(kComparedRoundCount);
+  if (!trial_ || kComparedFraction * mean.boot_count < trial_->before.boot_count) {
+    return;
+  }
+  if (mean.request_rate < kMaxIndependentGain * trial_->before.request_rate &&
+      mean.byte_rate < kMaxIndependentGain * trial_->before.byte_rate) {
+    estimate_.base_latency_s = trial_->previous_base_latency_s;
+    max_mean_ = {};
+  }
+  trial_.reset();
+}
+
+void StorageEstimator::update_replenishing_count() {
+  const Round mean = compute_mean(kMeanRoundCount);
   max_mean_.request_rate = std::max(max_mean_.request_rate, mean.request_rate);
   max_mean_.byte_rate = std::max(max_mean_.byte_rate, mean.byte_rate);
   const double utilization = std::max(mean.request_rate / max_mean_.request_rate,
@@ -146,6 +169,7 @@ bool StorageEstimator::update_base_latency() {
     // The storage may have become slower, so its earlier throughput is evidence only once.
     rounds_.erase(rounds_.begin(), latest);
     max_request_rate_ = max_byte_rate_ = 0;
+    trial_ = {estimate_.base_latency_s, compute_mean(kRoundCount)};
   }
   const double min_latency_s = std::ranges::min(rounds_, {}, &Round::latency_s).latency_s;
   const bool has_seen_idle_storage =
@@ -164,11 +188,7 @@ double StorageEstimator::get_base_latency_s() const {
 }
 
 double StorageEstimator::get_request_rate() const {
-  double rate = 0;
-  for (const Round& round : rounds_) {
-    rate += round.request_rate / static_cast<double>(rounds_.size());
-  }
-  return rate;
+  return rounds_.empty() ? 0 : compute_mean(kRoundCount).request_rate;
 }
 
 }  // namespace qfence

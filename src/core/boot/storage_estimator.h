@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <span>
 
 #include "base/time.h"
@@ -46,6 +47,15 @@ class StorageEstimator {
     bool has_throttled_boots = false;
   };
 
+  // A refutation that the throughput after the release has yet to confirm.
+  struct Trial {
+    double previous_base_latency_s = 0;
+    Round before;
+  };
+
+  // Of the latest rounds. Only the rates and boot_count are set.
+  Round compute_mean(std::size_t round_count) const;
+  void evaluate_trial();
   void update_replenishing_count();
   void update_independent_count();
   void count_started_boots(std::span<const BootLoad> loads);
@@ -57,6 +67,7 @@ class StorageEstimator {
   double max_request_rate_ = 0;
   double max_byte_rate_ = 0;
   Round max_mean_;  // The highest rates that several consecutive rounds have had on average.
+  std::optional<Trial> trial_;
   double replenishing_count_ = 0;
   double independent_count_ = 0;
   int hold_round_count_ = 0;  // For which independent_count_ still applies.
