@@ -3,7 +3,7 @@ pkg_check_modules(cbc REQUIRED IMPORTED_TARGET cbc)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(qfence-planning-bench ${sources})
-target_link_libraries(qfence-planning-bench PRIVATE qfence_cluster_model CLI11::CLI11 PkgConfig::cbc)
+target_link_libraries(qfence-planning-bench PRIVATE qfence_model_backend CLI11::CLI11 PkgConfig::cbc)
 add_dependencies(benchmarks qfence-planning-bench)
 
 function(add_packing_test name)

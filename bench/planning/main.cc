@@ -18,11 +18,14 @@ int main(int argument_count, char** arguments) try {
       ->capture_default_str();
   app.add_subcommand("time", "Planning time (the default)");
   CLI::App* packing = app.add_subcommand("packing", "VMs placed, against an upper bound");
-  packing
-      ->add_option("--full", options.utilization_percents,
-                   "Utilizations after the loss, in percent")
-      ->check(CLI::Range(1, 120))
-      ->capture_default_str();
+  CLI::App* routes = app.add_subcommand("routes", "CPU time of the API's read-only routes");
+  for (CLI::App* command : {packing, routes}) {
+    command
+        ->add_option("--full", options.utilization_percents,
+                     "Utilizations after the loss, in percent")
+        ->check(CLI::Range(1, 120))
+        ->capture_default_str();
+  }
   packing
       ->add_option("--scarce", options.scarce_resource_counts,
                    "Numbers of resources that are that full")
@@ -50,6 +53,8 @@ int main(int argument_count, char** arguments) try {
   }
   if (rebalancing->parsed()) {
     qfence::measure_rebalancing(options);
+  } else if (routes->parsed()) {
+    qfence::measure_route_time(options);
   } else {
     qfence::measure_planning_time(options);
   }

@@ -77,22 +77,20 @@ class MeasuredCluster {
     return load_ms;
   }
 
-  // The leader's lease layer reports that the hosts of `rack` have failed, and may be fenced.
-  void fence_rack(std::string_view rack) {
+  // The leader's lease layer reports that the hosts of `rack` have failed. One report causes their
+  // revocations, and the next one their fences.
+  void report_failure(std::string_view rack) {
     LeaseReport report{.time = now_};
     for (const Host& host : get_state().get_hosts()) {
       if (host.spec->rack() == rack) {
         report.revocable.push_back({host.id, host.incarnation, "benchmark"});
-        report.fenceable.push_back({host.id, host.incarnation, now_ + 10ms});
+        report.fenceable.push_back({host.id, host.incarnation, now_ + 100ms});
       }
     }
-    // The first report causes the revocations, and the second one the fences.
-    for (int count = 0; count < 2; ++count) {
-      for (MeasuredHost& host : hosts_) {
-        host.node->handle_lease_report(std::make_shared<const LeaseReport>(report));
-      }
-      run_round();
+    for (MeasuredHost& host : hosts_) {
+      host.node->handle_lease_report(std::make_shared<const LeaseReport>(report));
     }
+    wait_for_replicas();
   }
 
   // Meanwhile a client disables one VM every 10 ms, so that each plan is stale.

@@ -123,15 +123,20 @@ void measure_plans(const StepOptions& options, double utilization, StageTable& t
   add_application_rules(fleet);
   MeasuredCluster cluster(start_fleet(fleet).get_state());
   cluster.take_costs();
+  const auto report_stage = [&](std::string_view name) {
+    table.report_stage(fmt::format("{}, {:.0f}% full", name, 100 * utilization), cluster);
+  };
   const auto finish_stage = [&](std::string_view name) {
     cluster.run_with_requests(300ms);
-    table.report_stage(fmt::format("{}, {:.0f}% full", name, 100 * utilization), cluster);
+    report_stage(name);
   };
   cluster.commit_change(parse_command("rebalance { mode: LIVE }"));
   finish_stage("rebalance");
   cluster.commit_change(parse_command("rebalance { mode: OFF }"));
-  cluster.fence_rack("r2");
-  finish_stage("lose a rack");
+  cluster.report_failure("r2");
+  report_stage("revoke a rack");
+  cluster.report_failure("r2");
+  finish_stage("recover it");
   const ClusterState& state = cluster.get_state();
   fmt::print("{:<26} {} VMs start, {} wait for a dependency, {} stay queued\n", "",
              state.count_vms(VmState::kStarting), state.count_vms(VmState::kWaiting),

@@ -161,6 +161,11 @@ void add_application_rules(Fleet& fleet) {
 
 ClusterModel start_fleet(const Fleet& fleet) {
   ClusterModel cluster(fleet.hosts);
+  add_fleet_vms(fleet, cluster);
+  return cluster;
+}
+
+void add_fleet_vms(const Fleet& fleet, ClusterModel& cluster) {
   const auto get_boundary = [&](std::ptrdiff_t batch) {
     return std::ssize(fleet.vms) * batch / kBatchCount;
   };
@@ -174,7 +179,6 @@ ClusterModel start_fleet(const Fleet& fleet) {
     cluster.execute(command);
     cluster.settle();
   }
-  return cluster;
 }
 
 }  // namespace qfence

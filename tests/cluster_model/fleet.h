@@ -42,5 +42,7 @@ void add_application_rules(Fleet& fleet);
 
 // Adds the VMs in 20 batches and starts each batch, as in a cluster that has grown.
 ClusterModel start_fleet(const Fleet& fleet);
+// The same for a `cluster` that has the fleet's hosts.
+void add_fleet_vms(const Fleet& fleet, ClusterModel& cluster);
 
 }  // namespace qfence

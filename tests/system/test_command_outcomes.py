@@ -1,9 +1,12 @@
 """What the CLI reports for repeated, reversed and slow changes, and in dry runs."""
 
+import ctypes
 import json
+import socket
 import ssl
+import struct
 import threading
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -15,6 +18,8 @@ from qfence_lab.fleet import make_small_fleet
 
 STORED = {"revision": 7, "warnings": []}
 REPLAYED = STORED | {"replayed": True}
+SILENCE = "silence"
+SO_ATTACH_FILTER = 26
 PIN_RULE = {"name": "pin", "kind": "required_location", "vms": ["db"], "hosts": ["h2"]}
 
 
@@ -23,8 +28,15 @@ def make_vm(name, state, **fields):
             "host_failed": False, "reason": None} | fields
 
 
+def drop_incoming_packets(connection):
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
+                          struct.pack("HP", 1, ctypes.addressof(program)))
+
+
 class ReplyHandler(BaseHTTPRequestHandler):
-    """Repeats the last of server.replies[method]. A reply of None closes the connection."""
+    """Repeats the last of server.replies[method]. A reply of None closes the connection, and after
+    SILENCE it acknowledges nothing, like that of a host without power."""
 
     protocol_version = "HTTP/1.1"
 
@@ -33,7 +45,9 @@ class ReplyHandler(BaseHTTPRequestHandler):
         replies = self.server.replies[self.command]
         reply = replies.pop(0) if len(replies) > 1 else replies[0]
         self.close_connection = reply is None
-        if reply is not None:
+        if reply is SILENCE:
+            drop_incoming_packets(self.connection)
+        elif reply is not None:
             body = json.dumps(reply).encode()
             self.send_response_only(503 if "error" in reply else 200)
             self.send_header("Content-Length", len(body))
@@ -57,14 +71,22 @@ def serve_replies(directory, replies):
             server.shutdown()
 
 
-def run_with_replies(tmp_path, arguments, **replies):
+def run_with_replies(tmp_path, arguments, host_count=1, **replies):
     directory = create_certificates(tmp_path / "client")
     (directory / "token").touch(0o600)
     (directory / "token").write_text("secret\n")
-    with serve_replies(directory, replies) as endpoint:
+    with ExitStack() as servers:
+        endpoints = [servers.enter_context(serve_replies(directory, replies))
+                     for _ in range(host_count)]
         (directory / "client.toml").write_text(
-            f"endpoints = ['{endpoint}']\nca_file = 'ca-cert.pem'\ntoken_file = 'token'\n")
+            f"endpoints = {endpoints}\nca_file = 'ca-cert.pem'\ntoken_file = 'token'\n")
         return run_program("qfence", *arguments, "--config", directory / "client.toml")
+
+
+def test_request_moves_to_another_host_when_its_host_falls_silent(tmp_path):
+    result = run_with_replies(tmp_path, ["vm", "disable", "db", "--timeout-s", "20"], host_count=2,
+                              GET=[make_vm("db", "running")], POST=[SILENCE, STORED])
+    assert result.returncode == 0, result.stderr
 
 
 def read_json(lab, line):

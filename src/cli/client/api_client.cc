@@ -57,8 +57,15 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
   bool may_be_stored = false;
   error_body_.clear();
   for (int send_count = 0; send_count < kMaxSendCount; ++send_count) {
-    HttpsOutcome outcome =
-        transport_.send_to_first_reachable(config_, request, candidates, deadline);
+    // Only the first attempt has the short timeout, so that the later ones work on any network.
+    const bool detects_silent_host = send_count == 0 && candidates.size() > 1 &&
+                                     request.is_repeatable() && !request.on_body_chunk;
+    HttpsOutcome outcome = transport_.send_to_first_reachable(config_, request, candidates,
+                                                              deadline, detects_silent_host);
+    if (!outcome.was_sent && detects_silent_host && read_monotonic_time() < deadline) {
+      candidates = endpoints_;
+      continue;
+    }
     if (!outcome.was_sent) {
       error = error.value_or(Error{
           ErrorCode::kNoQuorum, fmt::format("no host is reachable (endpoint_count={}); {}: {}",

@@ -1,6 +1,8 @@
 #include "cli/client/https_transport.h"
 
 #include <curl/curl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <array>
@@ -15,6 +17,8 @@ constexpr Duration kAttemptInterval = 50ms;
 constexpr std::size_t kMaxConcurrentAttempts = 256;
 // A host that transfers nothing for this long has frozen or lost power.
 constexpr long kStallTimeoutSeconds = 30;
+// The kernel of a busy host still acknowledges data and keepalive probes.
+constexpr unsigned kAcknowledgementTimeoutMs = 3000;
 
 // One libcurl transfer. Attempts that share `winner` race, and only the winner sends its request.
 class Attempt {
@@ -44,6 +48,13 @@ class Attempt {
     ::curl_multi_remove_handle(multi_handle_, handle_);
     ::curl_easy_cleanup(handle_);
     ::curl_slist_free_all(headers_);
+  }
+
+  void enable_acknowledgement_timeout() {
+    set_option(CURLOPT_TCP_KEEPALIVE, 1L);
+    set_option(CURLOPT_TCP_KEEPIDLE, 1L);
+    set_option(CURLOPT_TCP_KEEPINTVL, 1L);
+    set_option(CURLOPT_SOCKOPTFUNCTION, &Attempt::set_user_timeout);
   }
 
   CURL* get_handle() const { return handle_; }
@@ -107,6 +118,12 @@ class Attempt {
     set_option(CURLOPT_FRESH_CONNECT, static_cast<long>(!request_.is_repeatable()));
   }
 
+  static int set_user_timeout(void*, curl_socket_t socket, curlsocktype) {
+    ::setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kAcknowledgementTimeoutMs,
+                 sizeof kAcknowledgementTimeoutMs);
+    return CURL_SOCKOPT_OK;
+  }
+
   // libcurl calls this after the handshake and before it sends the request.
   static int claim_request(void* context, char*, char*, int, int) {
     auto* const attempt = static_cast<Attempt*>(context);
@@ -162,7 +179,8 @@ HttpsTransport::HttpsTransport() {
 HttpsOutcome HttpsTransport::send_to_first_reachable(const ClientConfig& config,
                                                      const ClientRequest& request,
                                                      std::deque<std::string>& endpoints,
-                                                     MonotonicTime deadline) {
+                                                     MonotonicTime deadline,
+                                                     bool detects_silent_host) {
   const Attempt* winner = nullptr;
   std::list<Attempt> attempts;
   HttpsOutcome outcome;
@@ -172,6 +190,9 @@ HttpsOutcome HttpsTransport::send_to_first_reachable(const ClientConfig& config,
     if (winner == nullptr && !endpoints.empty() && attempts.size() < kMaxConcurrentAttempts &&
         (attempts.empty() || now >= next_attempt_time)) {
       attempts.emplace_back(multi_handle_.get(), config, request, endpoints.front(), winner);
+      if (detects_silent_host) {
+        attempts.back().enable_acknowledgement_timeout();
+      }
       endpoints.pop_front();
       next_attempt_time = now + kAttemptInterval;
     }

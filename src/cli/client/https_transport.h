@@ -28,9 +28,11 @@ class HttpsTransport {
   HttpsTransport();
 
   // Tries `endpoints` from the front, starting the next while slow ones are still connecting.
-  // Removes the one that it used and those that failed.
+  // Removes the one that it used and those that failed. With detects_silent_host, a new connection
+  // fails after 3 s without a TCP acknowledgement, which a very slow network can also cause.
   HttpsOutcome send_to_first_reachable(const ClientConfig& config, const ClientRequest& request,
-                                       std::deque<std::string>& endpoints, MonotonicTime deadline);
+                                       std::deque<std::string>& endpoints, MonotonicTime deadline,
+                                       bool detects_silent_host = false);
 
  private:
   std::shared_ptr<void> multi_handle_;

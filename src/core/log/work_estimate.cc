@@ -36,7 +36,8 @@ std::size_t estimate_command_work(const ClusterState& state, const cluster_pb::C
        (command.has_apply_vms() || command.has_change_vms() || command.has_remove_vm() ||
         command.has_remove_rule() || command.has_set_host()));
   work_bytes += resolves_rules ? kRuleWorkBytes * rule_count : 0;
-  if (resolves_rules || matches_every_disk(command)) {
+  if (resolves_rules || matches_every_disk(command) || command.has_drain_host() ||
+      command.has_undrain_host()) {
     work_bytes += kVmVisitWorkBytes * vm_count;
   }
   return work_bytes;

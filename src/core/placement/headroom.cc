@@ -45,17 +45,6 @@ void add_queued_vm(const Resources& size, std::set<std::string> blocking_rules,
   }
 }
 
-bool exceeds_free_resources(const Problem& problem) {
-  Resources free;
-  for (const ProblemHost& host : problem.hosts) {
-    free += host.free;
-  }
-  for (const Demand& demand : problem.demands) {
-    free -= demand.kind == DemandKind::kExpected ? demand.size : Resources();
-  }
-  return !Resources().fits_in(free);
-}
-
 // Evaluates losses against the placement that results once the moves in progress have ended.
 class LossEvaluator {
  public:
@@ -92,11 +81,24 @@ class LossEvaluator {
     }
   }
 
+  bool exceeds_free_resources(const std::set<HostId>& failed_hosts) const {
+    Resources free;
+    for (const ProblemHost& host : hosts_) {
+      free += failed_hosts.contains(HostId(host.id)) ? Resources() : host.free;
+    }
+    for (const HostId host : failed_hosts) {
+      for (const Vm* vm : final_vms_[host.get_value()]) {
+        free -= vm->spec->ha() ? vm->get_latest_size() : Resources();
+      }
+    }
+    return !Resources().fits_in(free);
+  }
+
   std::optional<HostAssignments> solve_loss(const std::set<HostId>& failed_hosts) {
     PlacementAssumptions assumptions;
     HeadroomShortfall shortfall;
     const Problem problem = build_loss_problem(failed_hosts, assumptions, shortfall);
-    if (shortfall.queued_vm_count > 0 || exceeds_free_resources(problem)) {
+    if (shortfall.queued_vm_count > 0) {
       return std::nullopt;
     }
     const Solution solution = solve_problem(problem);
@@ -273,7 +275,11 @@ std::optional<HostAssignments> solve_loss(const ClusterState& state, const HostH
                                           const std::set<HostId>& failed_hosts) {
   const HostHealth inputs = get_headroom_inputs(health);
   const PlanContext context{state, inputs, state.get_cluster_time_ms()};
-  if (auto solution = LossEvaluator(context).solve_loss(failed_hosts)) {
+  LossEvaluator evaluator(context);
+  if (evaluator.exceeds_free_resources(failed_hosts)) {
+    return std::nullopt;
+  }
+  if (auto solution = evaluator.solve_loss(failed_hosts)) {
     return solution;
   }
   VmConstraintCache cache;

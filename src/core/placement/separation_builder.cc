@@ -55,6 +55,7 @@ const SeparationBuilder::SpreadMembers& SeparationBuilder::get_members(std::uint
   }
   std::ranges::sort(members.vms);
   members.counts_by_host.assign(counts.begin(), counts.end());
+  std::ranges::sort(members.counts_by_host);
   return members;
 }
 
@@ -67,9 +68,12 @@ Separation SeparationBuilder::make_separation(const Problem& problem, std::uint3
                         .is_hard = !is_spread_rule(rule.definition),
                         .vm_counts = {state_.get_next_host_id().get_value(), rule.vms.size()}};
   if (!separation.is_hard) {
+    auto host = problem.hosts.begin();
     for (const auto& [id, count] : get_members(rule_index).counts_by_host) {
-      if (const HostIndex host = problem.find_host(id); host != kNoHost) {
-        separation.vm_counts.add_domain(separation.get_domain(problem.hosts[host]), count);
+      host = std::find_if(host, problem.hosts.end(),
+                          [id = id](const ProblemHost& other) { return HostId(other.id) >= id; });
+      if (host != problem.hosts.end() && HostId(host->id) == id) {
+        separation.vm_counts.add_domain(separation.get_domain(*host), count);
       }
     }
   }

@@ -19,8 +19,8 @@ class SeparationBuilder {
  private:
   // The VMs of a spread rule that have a host. One member represents an affinity group.
   struct SpreadMembers {
-    std::vector<VmId> vms;  // Ascending.
-    std::vector<std::pair<HostId, int>> counts_by_host;
+    std::vector<VmId> vms;                               // Ascending.
+    std::vector<std::pair<HostId, int>> counts_by_host;  // Ascending.
   };
 
   const SpreadMembers& get_members(std::uint32_t rule_index);
