@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/text.h"
-#include "core/state/rules/eligibility.h"
+#include "core/state/rules/offer_filter.h"
 #include "daemon/api/json_values.h"
 
 namespace qfence {
@@ -36,6 +36,7 @@ HostEvaluation evaluate_hosts(const ClusterState& state, const HostRequirements&
 HttpResponse render_readiness(const ClusterView& view, const std::vector<VmId>& ids) {
   const ClusterState& state = view.get_state();
   std::map<HostRequirements, HostEvaluation> evaluations;
+  OfferFilter offer_filter(state);
   std::map<HostId, std::set<HostId>> unreachable_targets;  // By source.
   for (const Host& host : state.get_hosts()) {
     unreachable_targets[host.id] = collect_unreachable_targets(state, host);
@@ -45,7 +46,8 @@ HttpResponse render_readiness(const ClusterView& view, const std::vector<VmId>& 
     if (!ids.empty() && !std::ranges::binary_search(ids, vm.id)) {
       continue;
     }
-    const auto [entry, is_new] = evaluations.try_emplace(get_host_requirements(state, vm));
+    const auto [entry, is_new] = evaluations.try_emplace(
+        offer_filter.remove_universal_offers(get_host_requirements(state, vm)));
     if (is_new) {
       entry->second = evaluate_hosts(state, entry->first);
     }
