@@ -56,12 +56,12 @@ GreedyPacker::GreedyPacker(const PlanContext& context, VmConstraintCache& cache)
   }
 }
 
-bool GreedyPacker::pack_loss(const std::set<HostId>& failed_hosts) {
+std::optional<std::vector<GreedyPacker::Item>> GreedyPacker::collect_items(
+    const std::set<HostId>& failed_hosts) {
   if (!is_state_supported_) {
-    return false;
+    return std::nullopt;
   }
   is_failed_.assign(racks_.size(), false);
-  destinations_.assign(entries_.size(), {});
   for (const HostId host : failed_hosts) {
     is_failed_[host.get_value()] = true;
   }
@@ -69,9 +69,50 @@ bool GreedyPacker::pack_loss(const std::set<HostId>& failed_hosts) {
   for (const HostId host : failed_hosts) {
     if (!std::ranges::all_of(final_vms_[host.get_value()],
                              [&](VmId id) { return add_item(id, items); })) {
-      return false;
+      return std::nullopt;
     }
   }
+  return items;
+}
+
+// To leave no capacity for an item on a host, the other items must exceed that host's slack in one
+// resource. As shares of all items, their loads in the two resources add up to less than 2. So they
+// cannot do that on hosts whose slacks add up to 2.
+bool GreedyPacker::fits_in_any_order(HostId failed_host) {
+  const std::optional<std::vector<Item>> items = collect_items({failed_host});
+  if (!items) {
+    return false;
+  }
+  destinations_.clear();
+  Resources total;
+  for (const Item& item : *items) {
+    total += item.size;
+  }
+  const auto compute_share = [&](const Resources& slack) {
+    return std::min({1.0,
+                     static_cast<double>(slack.memory_mib) / static_cast<double>(total.memory_mib),
+                     static_cast<double>(slack.vcpus) / static_cast<double>(total.vcpus)});
+  };
+  return std::ranges::all_of(*items, [&](const Item& item) {
+    const std::span<const VmId> members = get_members(item.first_vm);
+    double share = 0;
+    collect_exclusions(members);
+    return !has_lost_peer_ && std::ranges::any_of(hosts_, [&](const ProblemHost& host) {
+      if (!is_failed_[host.id] && item.size.fits_in(host.free) && permits_host(members, host)) {
+        share += compute_share(host.free - item.size);
+      }
+      return share >= 2;
+    });
+  });
+}
+
+bool GreedyPacker::pack_loss(const std::set<HostId>& failed_hosts) {
+  std::optional<std::vector<Item>> collected_items = collect_items(failed_hosts);
+  if (!collected_items) {
+    return false;
+  }
+  std::vector<Item>& items = *collected_items;
+  destinations_.assign(entries_.size(), {});
   std::vector<ProblemHost> hosts = hosts_;
   std::erase_if(hosts, [&](const ProblemHost& host) { return is_failed_[host.id]; });
   Resources free{1, 1};
@@ -142,6 +183,7 @@ bool GreedyPacker::add_item(VmId vm, std::vector<Item>& items) const {
 // As in RuleFilter, a rule of any member separates whole affinity groups.
 void GreedyPacker::collect_exclusions(std::span<const VmId> members) {
   exclusions_.clear();
+  has_lost_peer_ = false;
   for (const VmId member : members) {
     for (const ResolvedRule* rule : entries_[member.get_value()].rules) {
       if (!rule->after.empty()) {
@@ -164,7 +206,8 @@ void GreedyPacker::exclude_peer(VmId peer, bool is_by_rack) {
     }
   };
   if (const Entry& entry = entries_[peer.get_value()]; is_lost(entry)) {
-    exclude_host(destinations_[peer.get_value()]);
+    has_lost_peer_ = true;
+    exclude_host(destinations_.empty() ? HostId() : destinations_[peer.get_value()]);
   } else {
     exclude_host(entry.host);
     exclude_host(entry.target_host);

@@ -19,8 +19,10 @@ class GreedyPacker {
   // Updates `cache`.
   GreedyPacker(const PlanContext& context, VmConstraintCache& cache);
 
+  // A sufficient condition for a solver that tries each host to place every HA VM of failed_host.
+  bool fits_in_any_order(HostId failed_host);
   bool pack_loss(const std::set<HostId>& failed_hosts);
-  // Those of the HA VMs. Precondition: the latest pack_loss() has succeeded.
+  // Those of the HA VMs. Precondition: the latest call was a successful pack_loss().
   HostAssignments collect_destinations() const;
 
  private:
@@ -38,6 +40,7 @@ class GreedyPacker {
     return entries_[vm.get_value()].has_ha && is_lost(entries_[vm.get_value()]);
   }
   bool can_restart(const Entry& entry) const;
+  std::optional<std::vector<Item>> collect_items(const std::set<HostId>& failed_hosts);
   bool add_item(VmId vm, std::vector<Item>& items) const;
   void collect_exclusions(std::span<const VmId> members);
   void exclude_peer(VmId peer, bool is_by_rack);
@@ -58,7 +61,8 @@ class GreedyPacker {
   // By requirements index, then by host id. Computed on first use.
   std::vector<std::vector<std::optional<bool>>> eligibilities_;
   std::vector<HostId> destinations_;       // By VM id.
-  std::vector<FailureDomain> exclusions_;  // Of the current item.
+  std::vector<FailureDomain> exclusions_;  // Of the current item, like the next field.
+  bool has_lost_peer_ = false;
 };
 
 }  // namespace qfence

@@ -248,7 +248,8 @@ Headroom evaluate_losses(const PlanContext& context, Racks racks, VmConstraintCa
     if (!is_presumed_voting(host) || !(rack.empty() || racks.contains(rack))) {
       continue;
     }
-    if (!host.vm_ids->empty() || !has_quorum_without(context.state, context.health, {host.id})) {
+    if (!packer.fits_in_any_order(host.id) ||
+        !has_quorum_without(context.state, context.health, {host.id})) {
       get_evaluator().evaluate_loss(host.get_name(), {host.id}, headroom.host_shortfalls);
     }
   }

@@ -141,6 +141,30 @@ TEST(GreedyPackerTest, StateAcceptsEveryDestination) {
   EXPECT_GT(packed_count, 200);
 }
 
+TEST(GreedyPackerTest, HostThatFitsInAnyOrderRecoversInOnePlan) {
+  int proved_count = 0;
+  int unproved_count = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Fleet fleet = generate_fleet({seed, 5, 0.8 + 0.1 * static_cast<double>(seed % 4)});
+    add_application_rules(fleet);
+    const ClusterModel cluster = start_fleet(fleet);
+    const HostHealth health;
+    VmConstraintCache cache;
+    GreedyPacker packer({cluster.get_state(), health}, cache);
+    for (const Host& host : cluster.get_state().get_hosts()) {
+      const bool is_proved = packer.fits_in_any_order(host.id);
+      ++(is_proved ? proved_count : unproved_count);
+      ClusterModel outcome = cluster;
+      outcome.fence_host(host.get_name());
+      outcome.run_planner();
+      EXPECT_TRUE(!is_proved || outcome.get_state().count_vms(VmState::kQueued) == 0)
+          << "seed=" << seed << " host=" << host.get_name();
+    }
+  }
+  EXPECT_GT(proved_count, 30);
+  EXPECT_GT(unproved_count, 30);
+}
+
 TEST(GreedyPackerTest, EachHostOfAPackedRackRecoversWithoutAMigration) {
   int packed_count = 0;
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
