@@ -8,7 +8,7 @@ namespace {
 // Fences within this interval share one entry and one plan, which then sees all priorities at once.
 constexpr Duration kFenceBatchWindow = 20ms;
 // Releasing this many VMs takes about 15 ms.
-constexpr std::size_t kMaxFencedVmsPerStep = 1800;
+constexpr std::size_t kMaxFencedVmsPerStep = 1024;
 
 const Host* find_incarnation(const ClusterState& state, HostId id, Incarnation incarnation) {
   const Host* host = state.find_host(id);

@@ -164,6 +164,17 @@ bool remove_blocked_demands(const PlanContext& context, const VmIdSet& placed_vm
          }) > 0;
 }
 
+std::vector<std::vector<VmId>> index_bound_queued_vms(const ClusterState& state) {
+  std::vector<std::vector<VmId>> ids_by_host(state.get_next_host_id().get_value());
+  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
+    const RuleFilter filter(state, *state.find_vm(id));
+    for (const RuleFilter::PeerLocation& peer : filter.get_peer_locations()) {
+      ids_by_host[peer.host->id.get_value()].push_back(id);
+    }
+  }
+  return ids_by_host;
+}
+
 void count_starts(const PlanContext& context, const std::vector<Demand>& demands,
                   std::vector<ProblemHost>& hosts) {
   const ClusterState& state = context.state;

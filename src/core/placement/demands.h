@@ -17,6 +17,10 @@ std::vector<Demand> collect_demands(PlanContext& context, const std::vector<Depa
 bool remove_blocked_demands(const PlanContext& context, const VmIdSet& placed_vms,
                             std::vector<Demand>& demands);
 
+// A loss frees no capacity, so a queued VM can get a host through it only if a rule relates it to a
+// VM of a failed host. Returns those VMs by host id, ascending.
+std::vector<std::vector<VmId>> index_bound_queued_vms(const ClusterState& state);
+
 // Sets ProblemHost::start_count: the starts in progress or reserved, and in a recovery also the
 // completed ones of its earlier batches and the equivalent of the leader's work.
 void count_starts(const PlanContext& context, const std::vector<Demand>& demands,

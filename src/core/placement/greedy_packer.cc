@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/placement/demands.h"
 #include "core/placement/problem_builder.h"
 
 namespace qfence {
@@ -26,10 +27,8 @@ GreedyPacker::GreedyPacker(const PlanContext& context, VmConstraintCache& cache)
     : state_(context.state),
       cache_(cache),
       entries_(cache.get_entries()),
-      is_state_supported_(
-          state_.get_data().misplaced_vm_ids.list_ids().empty() &&
-          std::ranges::none_of(state_.list_vm_ids(VmState::kQueued),
-                               [&](VmId id) { return state_.get_rule_set().has_rules(id); })),
+      is_state_supported_(state_.get_data().misplaced_vm_ids.list_ids().empty()),
+      bound_vms_(index_bound_queued_vms(state_)),
       hosts_(collect_usable_hosts(context)),
       racks_(index_racks(state_)),
       is_online_(racks_.size()),
@@ -67,7 +66,8 @@ std::optional<std::vector<GreedyPacker::Item>> GreedyPacker::collect_items(
   }
   std::vector<Item> items;
   for (const HostId host : failed_hosts) {
-    if (!std::ranges::all_of(final_vms_[host.get_value()],
+    if (!bound_vms_[host.get_value()].empty() ||
+        !std::ranges::all_of(final_vms_[host.get_value()],
                              [&](VmId id) { return add_item(id, items); })) {
       return std::nullopt;
     }

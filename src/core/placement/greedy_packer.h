@@ -13,7 +13,7 @@ namespace qfence {
 // the largest VM first, each on the one of a few hosts whose free resources have the most similar
 // proportions. It evaluates the placement that results once the moves in progress have ended.
 // A failure proves nothing: it does not search, and it declines resource pools, misplaced VMs,
-// divided affinity groups, and queued VMs with rules. It refers to both arguments.
+// divided affinity groups, and a loss that may start a queued VM. It refers to both arguments.
 class GreedyPacker {
  public:
   // Updates `cache`.
@@ -53,6 +53,7 @@ class GreedyPacker {
   const VmConstraintCache& cache_;
   const std::vector<Entry>& entries_;
   bool is_state_supported_;
+  std::vector<std::vector<VmId>> bound_vms_;  // See index_bound_queued_vms().
   std::vector<ProblemHost> hosts_;
   std::vector<std::uint32_t> racks_;  // By host id, like the next three.
   std::vector<bool> is_online_;

@@ -49,19 +49,18 @@ void add_queued_vm(const Resources& size, std::set<std::string> blocking_rules,
 class LossEvaluator {
  public:
   explicit LossEvaluator(const PlanContext& context)
-      : state_(context.state),
+      : context_(context),
+        state_(context.state),
         health_(context.health),
         builder_(context, Occupancy::kFinal),
         final_vms_(state_.get_next_host_id().get_value()),
-        hosts_(collect_usable_hosts(context)) {
+        hosts_(collect_usable_hosts(context)),
+        bound_vms_(index_bound_queued_vms(state_)) {
     for (const Vm& vm : state_.get_vms()) {
       if (vm.get_final_host().is_set()) {
         final_vms_[vm.get_final_host().get_value()].push_back(&vm);
-      } else if (vm.state == VmState::kQueued && state_.get_rule_set().has_rules(vm.id)) {
-        queued_demands_.push_back({&vm});
       }
     }
-    remove_blocked_demands(context, {}, queued_demands_);
     for (ProblemHost& host : hosts_) {
       host.free = host.capacity;
       for (const Vm* vm : final_vms_[host.id]) {
@@ -188,11 +187,25 @@ class LossEvaluator {
     }
   }
 
+  std::vector<Demand> collect_bound_demands(const std::set<HostId>& failed_hosts) const {
+    std::set<VmId> ids;
+    for (const HostId host : failed_hosts) {
+      ids.insert(bound_vms_[host.get_value()].begin(), bound_vms_[host.get_value()].end());
+    }
+    std::vector<Demand> demands;
+    demands.reserve(ids.size());
+    for (const VmId id : ids) {
+      demands.push_back({state_.find_vm(id)});
+    }
+    remove_blocked_demands(context_, {}, demands);
+    return demands;
+  }
+
   // A VM that could start on no host goes to `shortfall` instead.
   std::vector<Demand> collect_demands(const std::set<HostId>& failed_hosts,
                                       PlacementAssumptions& assumptions,
                                       HeadroomShortfall& shortfall) const {
-    std::vector<Demand> demands = queued_demands_;
+    std::vector<Demand> demands = collect_bound_demands(failed_hosts);
     for (const HostId host : failed_hosts) {
       for (const Vm* vm : final_vms_[host.get_value()]) {
         if (auto rules = collect_unmet_rules(*vm, failed_hosts); vm->spec->ha() && !rules.empty()) {
@@ -209,13 +222,13 @@ class LossEvaluator {
     return demands;
   }
 
+  const PlanContext& context_;
   const ClusterState& state_;
   const HostHealth& health_;
   ProblemBuilder builder_;
   std::vector<std::vector<const Vm*>> final_vms_;  // By host id.
   std::vector<ProblemHost> hosts_;
-  // A loss frees no capacity, so only a queued VM that a rule binds can get a host through it.
-  std::vector<Demand> queued_demands_;
+  std::vector<std::vector<VmId>> bound_vms_;  // By host id.
 };
 
 using Racks = std::map<std::string, std::set<HostId>>;

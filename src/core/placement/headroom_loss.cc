@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/state/rules/eligibility.h"
+#include "core/state/rules/offer_filter.h"
 
 namespace qfence {
 namespace {
@@ -29,10 +29,13 @@ ResourceTotals sum_resources(const ClusterState& state) {
 // Whether a host has another rack, or can no longer run a VM that it could.
 bool has_lost_eligible_host(const ClusterState& before, const ClusterState& after) {
   std::set<std::pair<HostRequirements, HostRequirements>> requirements;
+  OfferFilter earlier_filter(before);
+  OfferFilter filter(after);
   for (const Vm& vm : after.get_vms()) {
     if (const Vm* previous = before.find_vm(vm.id); previous != nullptr && vm.is_active()) {
-      requirements.emplace(get_host_requirements(before, *previous),
-                           get_host_requirements(after, vm));
+      requirements.emplace(
+          earlier_filter.remove_universal_offers(get_host_requirements(before, *previous)),
+          filter.remove_universal_offers(get_host_requirements(after, vm)));
     }
   }
   return std::ranges::any_of(before.get_hosts(), [&](const Host& previous) {
