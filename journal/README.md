@@ -15,12 +15,15 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Committing a fence at the end of its margin](delayed-commit.md)
 - [The majority's side of the short lease](short-lease-majority.md)
 - [Verifying the short lease as a whole](short-lease-verification.md)
+- [Which images an early start needs fenced](fence-coverage.md)
+- [The short lease with failed OSDs, and with other watchdog devices](short-lease-gaps.md)
 - [The grace period after a stall](stall-grace.md)
 - [Resuming after a stall](resuming-after-stalls.md)
 - [When a host that renews its lease is revoked](revoking-renewing-hosts.md)
 - [A frozen host that returns while it is being revoked](revoking-returned-hosts.md)
 - [Elections with 1,000 voters and 10 s round trips](elections.md)
 - [Which restarted voters count](restarted-voters.md)
+- [A second fault in a bare majority](bare-majority.md)
 - [Voters that forget](stale-disks.md)
 - [The latency of one commit](commit-latency.md)
 - [One leader, 1,000 followers](log-fan-out.md)

@@ -52,7 +52,7 @@ With self-fencing disabled, and a write pending when the host was cut off (`nfs-
 | The guest; `qemu-io` with a lock and native AIO, alive or killed | Rejected |
 | Killed in `pwrite`; without a lock; with `recover_lost_locks=1` | **Overwrote the successor's data** |
 
-UEFI variables and TPM state are written without native AIO, which is the second row, so those VMs keep the long lease.
+UEFI variables and TPM state are written without native AIO, which we took for the second row. That was [wrong for UEFI variables](fence-coverage.md).
 
 nfs-ganesha 4.3 with its memory backend gave the same statuses for a superseded, a confirmed and a repeated id, and listed 3,000 links. No guest ran on it.
 

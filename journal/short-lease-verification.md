@@ -46,5 +46,5 @@ The runs after the main one get a failover delay only up to 9 hosts: one datasto
 
 - An outdated host runs the current code at feature version 2, so no simulated voter omits its grant times as 0.6.0 does.
 - Computation takes no time, and the slot writers' processes, the storage filter's exception for them, and real storage are modelled.
-- With a 6 s device, a round trip of 3 s leaves no keepalive, so 1.5 s of delay on both networks pauses the VMs. The tolerances are
-  tested with the default device only.
+- With a 6 s device, a round trip of 3 s leaves no keepalive, so 1.5 s of delay on both networks paused the VMs. That is
+  [fixed](short-lease-gaps.md); the other tolerances are tested with the default device only.

@@ -8,6 +8,6 @@
 
 One `fdatasync` cannot do this. A length that includes the current record makes an ordinary power loss look like damage on every busy voter. One that excludes it misses the loss of the last acknowledged record.
 
-**Cost.** A second `fdatasync` for each batch.
+**Cost.** A second `fdatasync` for each batch. The two [now overlap](../bare-majority.md).
 
-**Test.** `BatchLogTest.TruncatedOrZeroedEndIsCorruption`, `TruncationOfBothLogAndEndFileIsCorruption` and `TornEndFileLosesNothingAndIsRepaired` failed before.
+**Test.** `BatchLogTest.TruncatedOrZeroedEndIsRestoredOrIsCorruption`, `TruncationOfBothLogAndEndFileIsCorruption` and `TornEndFileLosesNothingAndIsRepaired` failed before.

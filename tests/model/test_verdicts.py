@@ -41,8 +41,8 @@ VARIANTS = {
         freed_lock_is_reachable launch_after_late_confirmation_is_reachable""",
     ("image_coverage", "holds"): "none",
     ("image_coverage", "has_second_writer"): """
-        nvram_not_inspected inspection_of_version_2_counts tpm_state_counts
-        rbd_backing_image_counts unlisted_server_counts commit_without_lock successor_ignores_lock""",
+        nvram_not_inspected inspection_of_version_2_counts tpm_state_counts rbd_backing_image_counts
+        unlisted_server_counts commit_without_lock successor_ignores_lock""",
     ("image_coverage", "is_goal_reached"): """
         nfs_nvram_start_is_reachable rbd_nvram_start_is_reachable nfs_backing_start_is_reachable""",
     ("symlink", "holds"): "none",

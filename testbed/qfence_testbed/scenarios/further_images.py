@@ -85,7 +85,8 @@ def _write_images_late(testbed: Testbed) -> None:
             for pid in $(pidof qfence-libvirt); do kill -STOP $pid; done""")
         testbed.partition_hosts([host], DATA_NETWORKS)
         for name in names:  # On NFS it ends in the page cache, and on Ceph it stays pending.
-            host.run_script(_format_nvram_write(name, "1") + " &>/dev/null & sleep 3" * (not is_nfs))
+            command = _format_nvram_write(name, "1")
+            host.run_script(command if is_nfs else f"{command} &>/dev/null & sleep 3")
         host.run_script(f"kill -KILL $(cat /run/libvirt/qemu/{killed_name}.pid)")
     for name in names:
         _store_nvram(testbed, name, "2")

@@ -1,0 +1,42 @@
+# Which images an early start needs fenced
+
+## Problem
+
+A VM starts after the short lease only if a confirmed storage fence covers all that it writes. The first version accepted only plain disks, so every guest with UEFI, a TPM, a backing chain or an NBD `<host>` waited 45 s.
+`spec/image_coverage.pml` has the rules, and `late-image-writes` runs them on the testbed with self-fencing disabled.
+
+| Image | Rule | Evidence |
+|---|---|---|
+| UEFI variables on NFSv4, beside a disk | The inspection requires QEMU's lock | A live and a killed QEMU each had a dirty page at the fence. Neither page reached the server. |
+| UEFI variables on Ceph, beside a disk | The inspection lists their client | The same two writes were rejected. |
+| A backing image or a job's target on NFSv4 | A writer needs a lock that excludes the successor's | The old host's `blockcommit` failed with `Failed to get "write" lock`. |
+| The same on the SCSI unit of a disk; an RBD snapshot | The reservation covers the unit; Ceph writes no snapshot | Reasoned |
+| NBD with a `<host>` | `storage_enforces_epochs`, and the host offers that address as a shard | Unit tests and the model; no guest ran, and the simulator has no such disk |
+| TPM state | **Not covered** | The server accepted swtpm's write after the fence. |
+
+Inspections from before feature version 3 list no UEFI variables, so the entry that raises the version discards them.
+
+## Wrong guesses
+
+- [The NFS fence](nfs-fence.md) inferred that UEFI variables behave like a killed `pwrite`, which writes late. That experiment used `O_DIRECT`, whose wait a signal ends. A buffered file is flushed before its locks are dropped, and that wait cannot be interrupted.
+  We had designed the replacement of the file at each launch before we tried the plain case.
+- The first run on NFS inspected no VM. QEMU shares every permission on a flash image, so it locks byte 101 and not byte 201. That lock excludes nobody; the disk's lock excludes the successor, and a client loses both at once.
+
+## TPM state
+
+swtpm writes a new file by name and renames it, without a lock. These options were reasoned, and none was built:
+
+| Option | Problem |
+|---|---|
+| The successor replaces the directory | The old host resolves the name again after `ESTALE`. |
+| That, with the old directory pinned by two bind mounts | libvirt deletes the parent after some failed starts, and NFS then detaches the mounts. A killed supervisor would also leave them behind. |
+| A directory for each epoch | Needs `<source>`, from libvirt 10.10, and moves the state away from where libvirt and backups expect it. |
+| One state file, locked by swtpm | Needs that and a newer swtpm than the testbed's 0.7. |
+| Keep the old host's NFS owner registered | Ends with the server's restart, and nfs-ganesha ignores it. |
+| The supervisor runs swtpm itself, as an `external` backend, on a directory descriptor | The best candidate: a replaced directory then is a fence, and libvirt deletes no state. It replaces the launch, the adoption and the migration of every TPM guest. |
+
+## What else waits
+
+- UEFI variables on an NFS datastore that holds none of the VM's disks, as beside RBD disks. A VM's datastores follow from its disks alone, and version 2 must replay as before.
+- UEFI variables on a SCSI unit, whose dirty pages could be written after the host has registered again.
+- A named backing image on local storage, or on Ceph without a snapshot.
