@@ -26,7 +26,7 @@ A VM that starts during the stall waits for its own objects: the first one ran 1
 With a 6 s device, the last keepalive is due at a lease age of 2 s, so a grant with a round trip of 3 s extends nothing. The slot write began at 2.75 s and ended at 5.75 s, after the freeze at 5.5 s. The simulator and `short_timeline.pml` both showed the pause.
 
 Making such grants usable needs a lease of 15.5 s, and misses the target by 1 s. The write now begins at the last keepalive instead, which costs nothing, and leaves it 3.5 s. In the lab at 80 hosts, 15 s of that delay paused no VM.
-That margin admits one round trip, as on the block service. A write that needs two, as on NFS or through a delayed replica, was not tried, and would still pause such a host briefly.
+That margin admits one round trip, as on the block service and on Ceph; a delay between Ceph's own replicas was not tried. A write on NFS takes five, so hosts with slots on NFS or SCSI do get the longer lease, 15.75 s. Their target is 1 s higher too.
 
 ## Devices
 

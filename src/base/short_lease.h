@@ -40,7 +40,8 @@ struct ShortLeasePolicy {
   std::optional<Duration> failover_delay;
   // Ascending by store. A generation needs all of them, and none begins while this is empty.
   std::vector<SlotWriterSpec> slots;
-  SlotGeneration disabled_through;  // The newest generation whose Disable is committed.
+  SlotGeneration disabled_through;   // The newest generation whose Disable is committed.
+  bool has_multi_step_slot = false;  // The write of one of `slots` takes several round trips.
 
   bool operator==(const ShortLeasePolicy&) const = default;
 };

@@ -80,9 +80,10 @@ VARIANTS = {
         one_mark_suffices revoke_ignores_generation slot_rolled_back""",
     ("slot", "is_goal_reached"): """
         early_revoke_is_reachable split_result_is_reachable late_mark_repair_is_reachable""",
-    ("short_timeline", "holds"): "none ipmi fastest decreased_delay overtaken_enable",
+    ("short_timeline", "holds"): "none ipmi ipmi_on_nfs fastest decreased_delay overtaken_enable",
     ("short_timeline", "has_needless_pause"): """
-        below_fastest no_slot alive_at_freeze slow_slot_write ipmi_wins_at_half_freeze_age""",
+        below_fastest no_slot alive_at_freeze slow_slot_write ipmi_wins_at_half_freeze_age
+        ipmi_on_nfs_relies_on_win""",
     ("short_timeline", "is_start_late"): """
         short_lease_of_12_s generation_after_a_minute timers_restart_on_election ceph_rack_fence""",
     ("short_timeline", "has_needless_restart"): """

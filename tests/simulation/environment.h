@@ -44,6 +44,7 @@ struct Environment {
     }
   }
 
+  bool are_guest_freezes_safe = false;  // Otherwise only guests on Ceph are certain to be.
   Random random;
   Scheduler scheduler;
   SimulatedNetwork network{scheduler, random};

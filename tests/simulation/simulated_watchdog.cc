@@ -468,7 +468,8 @@ void SimulatedWatchdog::launch_process(const InstanceRequest& request) {
   Process& launched = processes_[{request.vm, request.epoch}] = {spec, request.incarnation,
                                                                  environment_.get_time()};
   launched.min_uptime = from_milliseconds(decode_directives(request).min_uptime_ms());
-  if (spec->libvirt_xml().find("protocol='rbd'") != std::string::npos) {
+  if (spec->libvirt_xml().find("protocol='rbd'") != std::string::npos ||
+      (request.launch.is_guest && environment_.are_guest_freezes_safe)) {
     launched.path = StoragePath::kProcessTcp;
   } else if (request.launch.is_guest) {
     launched.path = environment_.random.draw_element<StoragePath>(

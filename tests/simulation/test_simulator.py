@@ -41,6 +41,7 @@ RARELY_CAUGHT_MUTANTS = {
     "short_lease_extension_without_keepalive",
     "short_lease_follows_policy_length",
     "short_lease_marks_without_probe_period",
+    "short_lease_multi_step_slot_ignored",
     "short_lease_no_stall_grace",
     "short_lease_nvram_not_inspected",
     "short_lease_one_mark_suffices",

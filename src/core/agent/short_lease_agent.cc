@@ -116,6 +116,9 @@ ShortLeaseOutput ShortLeaseAgent::take_output(const ClusterState& state, const H
   policy.failover_delay = get_next_failover_delay(state, host);
   for (const SlotStoreId& store : stores) {
     policy.slots.push_back(make_writer_spec(state, host, store));
+    const Datastore* datastore = get_datastores(state).find_datastore(DatastoreId(store.datastore));
+    policy.has_multi_step_slot |=
+        datastore != nullptr && datastore->spec.type() != cluster_pb::DatastoreSpec::RBD;
   }
   if (host.short_lease.phase == ShortLeasePhase::kDisabled) {
     policy.disabled_through = host.short_lease.generation;

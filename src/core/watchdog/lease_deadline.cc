@@ -11,14 +11,18 @@ constexpr Duration kAdvanceInterval = 500ms;
 }  // namespace
 
 ShortLeaseTimers derive_short_lease_timers(Duration failover_delay, Duration stop_budget,
-                                           Duration reset_latency) {
+                                           Duration reset_latency, bool has_multi_step_slot) {
   // The last renewal before a silence, and the first one after it, take this long together.
   constexpr Duration kRenewalMargin = 1500ms;
   // Of the freeze, and of the last keepalive.
   constexpr Duration kMinAge = 2s;
-  const Duration length =
-      std::max({failover_delay + kRenewalMargin,
-                stop_budget + std::max(failover_delay / 2, kMinAge), reset_latency + kMinAge});
+  // Under 1.5 s of one-way delay, such a slot is won too late to prevent the freeze. So a grant
+  // with that round trip must permit a keepalive.
+  const Duration min_keepalive_age =
+      has_multi_step_slot ? std::clamp<Duration>(failover_delay / 3, kMinAge, 3250ms) : kMinAge;
+  const Duration length = std::max({failover_delay + kRenewalMargin,
+                                    stop_budget + std::max(failover_delay / 2, kMinAge),
+                                    reset_latency + min_keepalive_age});
   // The log stores the length in milliseconds.
   return {std::chrono::ceil<std::chrono::milliseconds>(length), stop_budget, reset_latency};
 }

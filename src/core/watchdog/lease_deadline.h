@@ -24,7 +24,8 @@ struct ShortLeaseTimers {
 };
 
 ShortLeaseTimers derive_short_lease_timers(Duration failover_delay, Duration stop_budget,
-                                           Duration reset_latency);
+                                           Duration reset_latency,
+                                           bool has_multi_step_slot = false);
 
 // How the deadline follows the renewals.
 struct DeadlineMode {

@@ -32,8 +32,8 @@ void ShortLeaseSwitch::handle_policy(const WatchdogPolicy& policy) {
   pauses_on_lease_loss_ = policy.pauses_on_lease_loss;
   policy_timers_.reset();
   if (policy_.failover_delay) {
-    policy_timers_ =
-        derive_short_lease_timers(*policy_.failover_delay, stop_budget_, reset_latency_);
+    policy_timers_ = derive_short_lease_timers(*policy_.failover_delay, stop_budget_,
+                                               reset_latency_, policy_.has_multi_step_slot);
   }
   if (status_.is_in_force && disabled_through >= status_.generation) {
     QFENCE_PROBE("watchdog_disables_short_lease");

@@ -21,7 +21,8 @@ auto tie_fields(Is<SlotStoreId> auto& value) {
 }
 auto tie_fields(Is<SlotWriterSpec> auto& value) { return std::tie(value.store, value.command); }
 auto tie_fields(Is<ShortLeasePolicy> auto& value) {
-  return std::tie(value.failover_delay, value.slots, value.disabled_through);
+  return std::tie(value.failover_delay, value.slots, value.disabled_through,
+                  value.has_multi_step_slot);
 }
 auto tie_fields(Is<ShortLeaseStatus> auto& value) {
   return std::tie(value.generation, value.is_in_force, value.length, value.stores, value.blocker,

@@ -60,24 +60,26 @@ inline std::vector<SimulationOptions> list_layout_options(const ShortLeaseLayout
 // A RunningCluster in which every host but the witness is on the short lease.
 class ShortLeaseCluster : public RunningCluster {
  public:
-  explicit ShortLeaseCluster(const SimulationOptions& options = make_short_lease_options())
-      : RunningCluster(options) {
+  explicit ShortLeaseCluster(const SimulationOptions& options = make_short_lease_options(),
+                             cluster_pb::DatastoreSpec datastore = make_rbd_spec())
+      : RunningCluster(options), storage_(*this, std::move(datastore)) {
+    get_environment().are_guest_freezes_safe = true;
     get_environment().handle_storage_request =
         std::bind_front(&SimulatedStorage::handle_request, &storage_);
     wait_for_generations();
   }
 
-  // Gives each host N the guest "guestN" on a Ceph pool.
-  void add_rbd_guests(ExtraImage extra_image = ExtraImage::kNone) {
+  // Gives each host N the guest "guestN" on the datastore.
+  void add_guests(ExtraImage extra_image = ExtraImage::kNone) {
     cluster_pb::Command command;
-    *command.mutable_apply_vms()->add_datastores() = make_rbd_spec();
+    *command.mutable_apply_vms()->add_datastores() = storage_.get_spec();
     commit_change(find_leader(), command);
     advance_time(3s);
     for (const HostId host : list_hypervisors()) {
       cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
           make_vm_spec(get_guest_name(host), 1024);
       spec.add_initial_hosts(make_host_spec(host).name());
-      spec.set_libvirt_xml(make_domain_xml(make_rbd_spec(), spec.name(), extra_image));
+      spec.set_libvirt_xml(make_domain_xml(storage_.get_spec(), spec.name(), extra_image));
     }
     commit_change(find_leader(), command);
     advance_time(8s);
@@ -153,7 +155,7 @@ class ShortLeaseCluster : public RunningCluster {
   }
 
  private:
-  SimulatedStorage storage_{*this, make_rbd_spec()};
+  SimulatedStorage storage_;
 };
 
 }  // namespace qfence

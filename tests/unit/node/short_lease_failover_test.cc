@@ -16,7 +16,7 @@ class ShortLeaseFailoverTest : public testing::TestWithParam<ShortLeaseLayout> {
 TEST_P(ShortLeaseFailoverTest, RecoversFromAPowerLossOnTheBlockServiceAndOnCeph) {
   for (const SimulationOptions& options : list_layout_options(GetParam())) {
     ShortLeaseCluster cluster(options);
-    cluster.add_rbd_guests();
+    cluster.add_guests();
     EXPECT_LE(cluster.measure_failover_ms(cluster.select_hosts(get_scope())), get_limit_ms())
         << "seed=" << options.seed;
   }
@@ -60,7 +60,7 @@ INSTANTIATE_TEST_SUITE_P(Layouts, ShortLeaseFailoverTest, combine_layouts(), get
 TEST(ShortLeaseSecondFailureTest, TwoFailuresInARowLeaveNinetySeconds) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     ShortLeaseCluster cluster(make_short_lease_options(seed));
-    cluster.add_rbd_guests();
+    cluster.add_guests();
     const HostId first_host = cluster.find_leader();
     const std::string vm = cluster.get_guest_name(first_host);
     const TrueTime fault_time = cluster.get_time();

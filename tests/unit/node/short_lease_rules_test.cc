@@ -156,12 +156,36 @@ TEST(ShortLeaseRulesTest, HostWithIpmiWinsBeforeItsFreezeUnderDelayOnBothNetwork
   });
 }
 
+// A slot write on NFS takes five round trips.
+TEST(ShortLeaseRulesTest, HostWithIpmiAndNfsNeedsNoWinUnderDelayOnBothNetworks) {
+  expect_mutant_caught("short_lease_multi_step_slot_ignored", [] {
+    for (const bool uses_aggregated_rounds : {false, true}) {
+      SimulationOptions options = make_short_lease_options();
+      options.device_countdown = 6s;
+      options.uses_aggregated_rounds = uses_aggregated_rounds;
+      ShortLeaseCluster cluster(options, make_nfs_spec());
+      cluster.add_guests();
+      NetworkFault fault{.hosts = ~HostSet(),
+                         .loss_percent = 0,
+                         .delay = 1500ms,
+                         .end_time = cluster.get_time() + 30s};
+      StabilityChecker checker(cluster);
+      cluster.get_environment().network.add_fault(fault);
+      fault.delay *= 5;
+      cluster.get_environment().slots.get_network().add_fault(fault);
+      cluster.advance_time(60s);
+      checker.require_stability("the delay");
+      EXPECT_LE(cluster.measure_failover_ms({cluster.find_follower()}), 16500);
+    }
+  });
+}
+
 TEST(ShortLeaseRulesTest, StalledSlotOnCephDelaysOnlyItsHost) {
   expect_mutant_caught("short_lease_pool_slots_share_probes", [] {
     SimulationOptions options = make_short_lease_options();
     options.host_count = 12;
     ShortLeaseCluster cluster(options);
-    cluster.add_rbd_guests();
+    cluster.add_guests();
     std::vector<HostId> hosts = cluster.select_hosts(FaultScope::kLeaderRack);
     const HostId stalled_host = hosts.back();
     hosts.pop_back();
@@ -321,7 +345,7 @@ HostId isolate_host_and_lose_its_wins(ShortLeaseCluster& cluster) {
 TEST(ShortLeaseRulesTest, VmWithoutAStorageFenceWaitsForTheLongLease) {
   expect_mutant_caught("short_lease_releases_uncovered_vm", [] {
     ShortLeaseCluster cluster;
-    cluster.add_rbd_guests(ExtraImage::kNvramElsewhere);
+    cluster.add_guests(ExtraImage::kNvramElsewhere);
     const HostId host = isolate_host_and_lose_its_wins(cluster);
     const TrueTime fault_time = cluster.get_time();
     EXPECT_LT(cluster.measure_recovery({cluster.get_vm_name(host)}), 15s);
@@ -333,7 +357,7 @@ TEST(ShortLeaseRulesTest, VmWithoutAStorageFenceWaitsForTheLongLease) {
 TEST(ShortLeaseRulesTest, FenceListsTheClientOfTheUefiVariables) {
   expect_mutant_caught("short_lease_nvram_not_inspected", [] {
     ShortLeaseCluster cluster;
-    cluster.add_rbd_guests(ExtraImage::kNvramOnDatastore);
+    cluster.add_guests(ExtraImage::kNvramOnDatastore);
     const HostId host = isolate_host_and_lose_its_wins(cluster);
     EXPECT_LT(cluster.measure_recovery({cluster.get_guest_name(host)}), 15s);
   });
@@ -342,7 +366,7 @@ TEST(ShortLeaseRulesTest, FenceListsTheClientOfTheUefiVariables) {
 TEST(ShortLeaseRulesTest, VmWithAWritableBackingImageOnCephWaitsForTheLongLease) {
   expect_mutant_caught("short_lease_backing_image_ignored", [] {
     ShortLeaseCluster cluster;
-    cluster.add_rbd_guests(ExtraImage::kBackingImage);
+    cluster.add_guests(ExtraImage::kBackingImage);
     const HostId host = isolate_host_and_lose_its_wins(cluster);
     EXPECT_GT(cluster.measure_recovery({cluster.get_guest_name(host)}), 44s);
   });
@@ -351,7 +375,7 @@ TEST(ShortLeaseRulesTest, VmWithAWritableBackingImageOnCephWaitsForTheLongLease)
 TEST(ShortLeaseRulesTest, VmWaitsForTheConfirmationOfItsStorageFence) {
   expect_mutant_caught("short_lease_releases_before_fence_is_confirmed", [] {
     ShortLeaseCluster cluster;
-    cluster.add_rbd_guests();
+    cluster.add_guests();
     const HostId host = isolate_host_and_lose_its_wins(cluster);
     cluster.get_rbd_storage().set_ignores_fences(true);
     cluster.advance_time(30s);

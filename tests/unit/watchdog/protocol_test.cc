@@ -39,7 +39,8 @@ TEST(WatchdogCodecTest, DecodesExtensionOfPreviousRelease) {
 
 TEST(WatchdogCodecTest, CarriesShortLease) {
   const WatchdogPolicy policy{
-      .short_lease = {10s, {{.store = {3, 4}, .command = {"/bin/a", "b"}}}, SlotGeneration(5)}};
+      .short_lease = {
+          10s, {{.store = {3, 4}, .command = {"/bin/a", "b"}}}, SlotGeneration(5), true}};
   EXPECT_EQ(
       std::get<WatchdogPolicy>(decode_watchdog_message(encode_watchdog_message(policy)).value()),
       policy);

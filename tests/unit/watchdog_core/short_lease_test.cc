@@ -154,6 +154,9 @@ class WatchdogShortLeaseTest : public testing::Test {
 TEST(ShortLeaseTimersTest, LengthCoversDelayStopBudgetAndDevice) {
   EXPECT_EQ(derive_short_lease_timers(10s, 6s, 6500ms).length, 11500ms);
   EXPECT_EQ(derive_short_lease_timers(10s, 9s, 12500ms).length, 14500ms);
+  EXPECT_EQ(derive_short_lease_timers(10s, 9s, 12500ms, true).length, 15750ms);
+  EXPECT_EQ(derive_short_lease_timers(10s, 6s, 6500ms, true).length, 11500ms);
+  EXPECT_EQ(derive_short_lease_timers(4500ms, 4s, 2500ms, true).length, 6250ms);
   EXPECT_EQ(derive_short_lease_timers(4500ms, 4s, 2500ms).length, 6250ms);
 }
 
