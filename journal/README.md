@@ -78,6 +78,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [The idle cost of 40 guests, and qfence's share of a launch](idle-supervisors.md)
 - [Accepting only definitions that can be recovered](accepting-definitions.md)
 - [Following the running domain](following-the-domain.md)
+- [A QMP proxy in the supervisor](qmp-proxy.md)
 - [Restarting hung guests](guest-health.md)
 - [Ready, not only running](readiness.md)
 - [Releasing and importing running guests](releasing-guests.md)

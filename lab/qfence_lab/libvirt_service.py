@@ -1,6 +1,6 @@
 """The init process of one lab host's libvirtd: python -m qfence_lab.libvirt_service HOME.
 
-It restarts a killed or crashed libvirtd, and reaps the QEMU processes, which detach from libvirtd.
+It restarts libvirtd unless that fails, and reaps the QEMU processes, which detach from libvirtd.
 """
 
 import ctypes
@@ -53,8 +53,8 @@ def run_service(home: Path) -> None:
     assign_to_libvirtd(home)
     with adopt_orphans():
         try:
-            status = int(signal.SIGKILL)
-            while os.WIFSIGNALED(status) and os.WTERMSIG(status) in _RESTART_SIGNALS:
+            status = 0
+            while status == 0 or os.WIFSIGNALED(status) and os.WTERMSIG(status) in _RESTART_SIGNALS:
                 libvirtd = _start_libvirtd(home)
                 while (result := os.wait())[0] != libvirtd.pid:
                     pass

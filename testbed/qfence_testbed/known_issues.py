@@ -9,7 +9,6 @@ import re
 _PATTERNS = {
     "known-B1": ("true_reports", r"vm\d was reported as running .*; a majority had just returned"),
     "known-C5": ("no_collateral_damage", r"h\d was reset at [\d.]+ s, with unsent NFS writes"),
-    "known-D4": ("scenario", r"vm\d needed an operator after an interrupted disk-only snapshot"),
     "known-D6": ("P3", r".*; late only through the NFS server's lease"),
     "testbed-3": ("scenario", r"h\d needed a drain to regain a fenced logical unit"),
 }

@@ -27,7 +27,7 @@ void read_definition(const std::string& xml) {
 }
 
 void follow_domain(const std::string& stored_xml, const std::string& live_xml) {
-  const std::string devices = extract_devices(live_xml, live_xml.size() % 2 == 0);
+  const std::string devices = extract_devices(live_xml);
   const std::string followed_xml = follow_devices(stored_xml, stored_xml, devices);
   std::ignore = list_changed_disks(stored_xml, devices);
   std::ignore = check_replacement(followed_xml, stored_xml);

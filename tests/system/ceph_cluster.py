@@ -41,12 +41,15 @@ class CephCluster:
         return ["--type", "rbd", "--pool", POOL, "--monitors", self.monitor_address,
                 "--keyring", self.keyring_path]
 
+    def import_image(self, name, path):
+        rbd.RBD().create(self._pool, name, path.stat().st_size)
+        with rbd.Image(self._pool, name) as image:
+            image.write(path.read_bytes().rstrip(b"\0"), 0)
+
     def create_guest(self, name):
         """Returns the XML of a guest that writes a counter, which starts at 0 at each boot."""
         write_guest_image(path := self.directory / "guest.img")
-        rbd.RBD().create(self._pool, name, path.stat().st_size)
-        with rbd.Image(self._pool, name) as image:
-            image.write(path.read_bytes(), 0)
+        self.import_image(name, path)
         return make_domain_xml(name, f"""<disk type='network' device='disk'>
             <driver name='qemu' type='raw' cache='none'/><target dev='vda' bus='virtio'/>
             <source protocol='rbd' name='{POOL}/{name}'><config file='{self.config_path}'/></source>

@@ -4,6 +4,7 @@ import subprocess
 
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
+from qfence_lab.processes import read_proc_file
 from vm_processes import list_vm_processes
 
 
@@ -40,3 +41,10 @@ def wait_for_state(lab, name, state):
 
 def find_pids(lab, name):
     return [pid for vm, _, pid in list_vm_processes(lab) if vm == name]
+
+
+def find_supervisor_pid(lab, host):
+    """The host must have one guest."""
+    (pid,) = (pid for process in lab.hosts[host].get_processes() for pid in process.list_children()
+              if "qfence-libvirt\0run\0" in read_proc_file(pid, "cmdline"))
+    return pid

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import pytest
 
+from journal_guests import make_nbd_source, serve_nbd_export
 from known_issue import poll_condition
 from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
@@ -45,7 +46,7 @@ def create_link(path):
     return link
 
 
-def test_guest_is_paused_while_its_hot_plugged_disk_is_an_alias(lab):
+def test_hot_plug_of_an_alias_is_refused_while_another_vm_has_the_disk(lab):
     xml, path = create_file_guest(lab, "db")
     add_vm(lab, "db", xml, initial_hosts=["r1"], shutdown_timeout_ms=0)
     add_vm(lab, "web", initial_hosts=["r2"],
@@ -59,14 +60,15 @@ def test_guest_is_paused_while_its_hot_plugged_disk_is_an_alias(lab):
     link = path.with_suffix(".link")
     link.symlink_to(path)
 
-    run_virsh(lab, "r2-h1", "attach-disk", "web", link, "vda")
-    wait_until(lambda: "VM db writes the same storage" in lab.get_vms()["web"].get("problem", ""))
-    wait_until(lambda: run_virsh(lab, "r2-h1", "domstate", "web") == ["paused"])
+    with pytest.raises(subprocess.CalledProcessError):
+        run_virsh(lab, "r2-h1", "attach-disk", "web", link, "vda")
+    assert run_virsh(lab, "r2-h1", "domstate web; domblklist web") == ["running"]
     assert str(link) not in get_stored_xml(lab, "web")
 
-    assert lab.send_request("POST", "/v1/vms/db/disable").is_ok
-    wait_until(lambda: run_virsh(lab, "r2-h1", "domstate", "web") == ["running"])
-    assert str(link) in get_stored_xml(lab, "web")
+    assert lab.run_cli("vm", "disable", "db", "--wait").returncode == 0
+    assert lab.run_cli("vm", "remove", "db").returncode == 0
+    run_virsh(lab, "r2-h1", "attach-disk", "web", link, "vda")
+    wait_until(lambda: str(link) in get_stored_xml(lab, "web"))
 
 
 def test_hook_admits_writer_of_datastore_only_with_a_current_list(lab):
@@ -128,35 +130,22 @@ def test_block_copy_does_not_overwrite_the_disk_of_another_vm(lab, has_lock):
         run_virsh(lab, "r2-h1", "blockcopy", "web", "vda", create_link(path), "--reuse-external",
                   "--format", "raw")
     assert not poll_condition(lambda: path.read_bytes() != content, 5)
-    wait_until(lambda: (vm := lab.get_vms()["web"])["state"] == "running"
-               and (vm["epoch"] == epoch) == has_lock)
+    assert wait_for_state(lab, "web", "running")["epoch"] == epoch
 
 
-def test_simultaneous_hot_plugs_give_a_disk_one_writer(start_lab):
-    lab = start_lab(make_small_fleet(5, vm_count=0, hypervisor="libvirt", lease_ms=45000))
-    _, path = create_file_guest(lab, "data")
-    guests = [("db", "r1-h1", path), ("web", "r2-h1", create_link(path))]
-    for name, host, _ in guests:
+def test_simultaneous_hot_plugs_give_a_disk_one_writer(lab):
+    guests = {"db": "r1-h1", "web": "r2-h1"}
+    for name, host in guests.items():
         add_vm(lab, name, enable_hot_plug(make_domain_xml(name, "")), initial_hosts=[host])
         wait_for_state(lab, name, "running")
-    for name, host, source in guests:
-        lab.inject("crash", hosts=[host], target="daemon")
-        remove_image_lock(lab, path)
-        run_virsh(lab, host, "attach-disk", name, source, "vda")
-        wait_until(lambda: run_virsh(lab, host, "domstate", name) == ["paused"])
-        # The acknowledgement of a daemon that dies before it reports the disk.
-        requests = lab.hosts[host].runtime_directory / "list-requests"
-        wait_until(lambda: next(requests.iterdir(), None)).unlink()
-    lab.inject("restart", hosts=["r1", "r2"])
-
-    def have_two_writers():
-        return all(run_virsh(lab, host, "domstate", name) == ["running"]
-                   for name, host, _ in guests)
-
-    assert not poll_condition(have_two_writers, 8)
-    wait_until(lambda: any(
-        "the same storage" in lab.get_vms(via="r3")[name].get("problem", "")
-        and run_virsh(lab, host, "domstate", name) == ["paused"] for name, host, _ in guests))
+    with (serve_nbd_export(create_file_guest(lab, "data")[1]) as (_, port),
+          ThreadPoolExecutor() as executor):
+        disk = f"<disk type='network'>{make_nbd_source(port)}<target dev='vda'/></disk>"
+        hot_plugs = [executor.submit(run_virsh, lab, host, "attach-device", name, "/dev/stdin",
+                                     xml=disk) for name, host in guests.items()]
+    has_disk = [not hot_plug.exception() for hot_plug in hot_plugs]
+    assert sorted(has_disk) == [False, True]
+    wait_until(lambda: has_disk == [str(port) in get_stored_xml(lab, name) for name in guests])
 
 
 @pytest.mark.parametrize("file_name", ["state/managed-domains", "qfenced.toml"])

@@ -6,18 +6,16 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 
 from journal_guests import (JournalGuest, create_nbd_overlay, make_nbd_snapshot_xml,
                             make_snapshot_command, serve_nbd_export)
-from known_issue import poll_condition
 from libvirt_guests import (add_vm, create_file_guest, find_pids, read_libvirt_version, run_virsh,
                             wait_for_state)
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
-from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_failover
+from test_running_domain import start_guest, take_snapshot
 
 
 @pytest.fixture
@@ -29,6 +27,11 @@ def start_journal_guest(guest, port=None):
     add_vm(guest.lab, "db", guest.make_xml(port), initial_hosts=["r1"], shutdown_timeout_ms=0)
     wait_for_state(guest.lab, "db", "running")
     guest.wait_for_writes()
+
+
+def wait_for_snapshot_job(lab):
+    status = lab.cluster.hypervisor.get_home(lab.hosts["r1-h1"]) / "run/libvirt/qemu/run/db.xml"
+    wait_until(lambda: "async='snapshot'" in status.read_text())
 
 
 def execute_qmp(lab, command, arguments):
@@ -50,7 +53,7 @@ def test_migration_that_overlaps_a_snapshot_keeps_the_overlay(lab, order):
         snapshot = executor.submit(run_virsh, lab, "r1-h1", make_snapshot_command("db"),
                                    xml=make_nbd_snapshot_xml(overlay_port))
         if order == "snapshot_first":
-            wait_until(lambda: "<mirror" in get_stored_xml(lab))
+            wait_for_snapshot_job(lab)
         assert lab.send_request("POST", "/v1/vms/db/migrate", {"to": "r2-h1"}).is_ok
         for pid in (libvirtd_pid, overlay_server.pid):
             time.sleep(1.5)
@@ -99,44 +102,6 @@ def test_definition_follows_a_switch_that_libvirtd_has_forgotten(lab):
     guest.assert_no_lost_write()
 
 
-def block_list_requests(lab):
-    """Delays each alias check on r1-h1 until the returned file is deleted."""
-    requests = lab.hosts["r1-h1"].runtime_directory / "list-requests"
-
-    def replace_directory():
-        with suppress(OSError):  # The daemon creates it again, or it holds a request.
-            requests.rmdir()
-            requests.touch()
-        return requests.is_file()
-
-    wait_until(replace_directory)
-    return requests
-
-
-def test_problem_advises_no_restart_until_a_forgotten_switch_is_stored(lab):
-    start_journal_guest(guest := JournalGuest(lab, "db"))
-    requests = block_list_requests(lab)  # This withholds the overlay from the definition.
-    forget_snapshot(guest, overlay := create_overlay(guest))
-    wait_until(guest.image.with_suffix(".qfence-switch").exists)
-
-    def advises_restart():
-        return "vm restart" in lab.get_vms()["db"].get("problem", "")
-
-    assert not poll_condition(advises_restart, 2) and str(overlay) not in get_stored_xml(lab)
-    requests.unlink()
-    wait_until(advises_restart)
-    guest.assert_no_lost_write()
-
-
-def test_refuses_start_without_a_disk_whose_hot_plug_was_not_committed(lab):
-    _, base = start_guest(lab)
-    lab.inject("crash", hosts=["r1"], target="daemon")
-    run_virsh(lab, "r1-h1", "attach-disk", "db", create_file_guest(lab, "extra")[1], "vdb")
-    wait_until(lambda: list(base.parent.glob("db.img.qfence-switch")), description="the marker")
-    vm = wait_for_failover(lab)
-    assert vm["state"] == "error" and "hot-plug of disk vdb was not stored" in vm["reason"]
-
-
 @pytest.mark.parametrize("command", ["create /dev/stdin", "define /dev/stdin; start db"])
 def test_no_other_host_starts_a_vm_whose_copy_runs(lab, command):
     guest = JournalGuest(lab, "db")
@@ -166,23 +131,3 @@ def test_inventory_from_before_an_unmanaged_block_copy_is_refused(lab):
     refusal = lab.send_request("POST", "/v1/vms/apply", {
         "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]})
     assert "writes would be lost" in refusal.parse_body()["error"]["message"]
-
-
-def test_no_marker_predates_a_stored_hot_plug(lab):
-    _, base = start_guest(lab)
-    overlay, extra = base.with_suffix(".snap"), create_file_guest(lab, "extra")[1]
-    marker = overlay.with_suffix(".snap.qfence-switch")
-    requests = block_list_requests(lab)  # The marker is written during the overlay's alias check.
-    take_snapshot(lab, overlay)
-    # The marker exists for 100 ms, which is less than wait_until() resolves.
-    deadline = time.monotonic() + 3
-    while not marker.exists() and time.monotonic() < deadline:
-        time.sleep(0.001)
-    requests.unlink()
-    requests.mkdir(exist_ok=True)
-    run_virsh(lab, "r1-h1", "attach-disk", "db", extra, "vdb")
-    deadline = time.monotonic() + 60
-    while str(extra) not in get_stored_xml(lab):
-        assert time.monotonic() < deadline
-    with suppress(FileNotFoundError):
-        assert str(extra) in marker.read_text()

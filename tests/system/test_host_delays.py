@@ -7,14 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from journal_guests import (JournalGuest, create_nbd_overlay, make_nbd_snapshot_xml,
-                            make_snapshot_command, serve_nbd_export)
-from known_issue import check_promise, mark_known_issue
-from libvirt_guests import add_vm, run_virsh, wait_for_state
+from libvirt_guests import run_virsh, wait_for_state
+from monitor_tap import create_tap_directory
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from test_guest_health import (GUEST_TIMEOUT_S, run_monitor_command, start_guest,
                                start_guest_with_agent, wait_for_restart)
+from test_interrupted_operations import FileGuest, list_breakpoints
 
 
 @pytest.fixture
@@ -40,27 +39,25 @@ def test_pause_of_libvirtd_is_not_silence_of_the_guest_agent(lab):
     assert wait_for_state(lab, "db", "running")["epoch"] == epoch
 
 
-@pytest.mark.parametrize("guest_timeout_ms", [GUEST_TIMEOUT_S * 1000, pytest.param(
-    0, marks=mark_known_issue("without guest_timeout_ms, QEMU performs the action"))])
+@pytest.mark.parametrize("guest_timeout_ms", [GUEST_TIMEOUT_S * 1000, 0])
 def test_wait_for_a_commit_triggers_no_action_of_the_watchdog_device(lab, guest_timeout_ms):
-    guest = JournalGuest(lab, "db")
-    with (ThreadPoolExecutor() as executor, serve_nbd_export(guest.image) as (_, base_port),
-          serve_nbd_export(create_nbd_overlay(guest.create_path("overlay"), base_port))
-          as (_, overlay_port)):
-        xml = guest.make_xml(base_port, "<watchdog model='ib700' action='poweroff'/>")
-        add_vm(lab, "db", xml, initial_hosts=["r1"], guest_timeout_ms=guest_timeout_ms)
+    with ThreadPoolExecutor() as executor, create_tap_directory() as directory:
+        guest = FileGuest(lab, "db", directory)
+        guest.start_guest("<watchdog model='ib700' action='poweroff'/>",
+                          guest_timeout_ms=guest_timeout_ms)
         epoch = wait_for_state(lab, "db", "running")["epoch"]
         guest.wait_for_writes()
+        guest.tap.set_breakpoint(*list_breakpoints("snapshot")["switched"])
+        run_monitor_command(lab, "o /b 0x443 11")  # Arms the device with a timeout of 8 s.
+        snapshot = executor.submit(guest.run_operation, "snapshot")
+        guest.tap.wait_for_breakpoint()
         lab.inject("crash", hosts=["r1"], target="daemon")
-        # The value 11 arms the device with a timeout of 8 s.
-        command = f"qemu-monitor-command --hmp db 'o /b 0x443 11'; {make_snapshot_command('db')}"
-        snapshot = executor.submit(run_virsh, lab, "r1-h1", command,
-                                   xml=make_nbd_snapshot_xml(overlay_port))
+        guest.tap.continue_messages()
         time.sleep(10)
         lab.inject("restart", hosts=["r1"])
-        check_promise(snapshot.exception() is None)
+        snapshot.result()
         guest.wait_for_writes()
-        check_promise(wait_for_state(lab, "db", "running")["epoch"] == epoch)
+        assert wait_for_state(lab, "db", "running")["epoch"] == epoch
 
 
 def test_watchdog_device_acts_during_a_backup(lab):

@@ -1,24 +1,19 @@
-"""A VM restarts by itself after a snapshot or block job unless that may have switched its disk."""
+"""A VM restarts by itself during a memory snapshot, a block job or a backup."""
 
-import json
 import os
 import signal
-import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 
-from journal_guests import JournalGuest, make_nbd_snapshot_xml, make_snapshot_command
-from known_issue import poll_condition
+from journal_guests import JournalGuest
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
 from test_disk_aliases import enable_hot_plug
-from test_disk_switches import (block_list_requests, create_overlay, list_snapshot_commands,
-                                start_journal_guest)
+from test_disk_switches import start_journal_guest
 from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_failover
 
 
@@ -58,8 +53,6 @@ def test_fails_over_during_a_block_job_that_is_not_ready(lab, job):
     with guest.image.open("ab") as image:
         image.write(b"d" * (40 << 20))  # More than a job copies before its bandwidth limit applies.
     start_journal_guest(guest)
-    if job == "copy_without_daemon":
-        lab.inject("crash", hosts=["r1"], target="daemon")
     if job == "commit":
         take_snapshot(lab, guest.create_path("overlay"))
         run_virsh(lab, "r1-h1", "qemu-monitor-command", "--hmp", "db", "qemu-io -d "
@@ -68,13 +61,12 @@ def test_fails_over_during_a_block_job_that_is_not_ready(lab, job):
     else:
         run_virsh(lab, "r1-h1",
                   f"blockcopy db vda {guest.create_path('copy')} --bandwidth 1 --bytes")
+    wait_until(lambda: "<mirror" in get_stored_xml(lab))
     if job == "copy_without_daemon":
-        wait_until(guest.image.with_suffix(".qfence-switch").exists)
-    else:
-        wait_until(lambda: "<mirror" in get_stored_xml(lab))
-        with pytest.raises(subprocess.CalledProcessError):
-            run_virsh(lab, "r1-h1", "blockjob db vda --pivot")
-        guest.wait_for_writes()
+        lab.inject("crash", hosts=["r1"], target="daemon")
+    with pytest.raises(subprocess.CalledProcessError):
+        run_virsh(lab, "r1-h1", "blockjob db vda --pivot")
+    guest.wait_for_writes()
     assert_recovery(guest, wait_for_failover(lab))
 
 
@@ -86,71 +78,15 @@ def test_restarts_after_its_guest_ends_in_a_memory_snapshot(lab, option):
         guest.make_xml(), "-device", f"loader,file={pages},addr=0x200000,force-raw=on"))
     wait_for_state(lab, "db", "running")
     guest.wait_for_writes()
-    # Nobody reads this pipe, so the transfer of the memory does not end.
+    # Nobody empties this pipe, so the transfer of the memory does not end.
     os.mkfifo(memory := guest.create_path("memory"))
     memory.chmod(0o666)
-    with ThreadPoolExecutor() as executor, open(memory, "rb+", buffering=0):
+    with ThreadPoolExecutor() as executor, open(memory, "rb+", buffering=0) as pipe:
         executor.submit(run_virsh, lab, "r1-h1", "snapshot-create-as", "db", option,
                         "--no-metadata", "--memspec", memory, "--diskspec",
                         f"vda,file={guest.create_path('overlay')}")
-        wait_until(lambda: "<mirror" in get_stored_xml(lab))
-        poll_condition(lambda: "unready-epoch" in get_stored_xml(lab), 20)
-        assert "<mirror" in get_stored_xml(lab)
+        pipe.read(1)
         epoch = kill_guest(lab)
-    assert_recovery(guest, wait_for_start(lab, epoch))
-    wait_until(lambda: "<mirror" not in get_stored_xml(lab))
-
-
-def send_qmp_commands(path, commands):
-    with socket.socket(socket.AF_UNIX) as monitor:
-        monitor.connect(str(path))
-        replies = map(json.loads, monitor.makefile())
-        for command, arguments in [("qmp_capabilities", {}), *commands]:
-            monitor.sendall(json.dumps({"execute": command, "arguments": arguments}).encode())
-            assert "return" in next(reply for reply in replies if {"return", "error"} & set(reply))
-
-
-def test_guest_that_ends_before_a_forgotten_switch_is_found_does_not_boot_its_old_image(lab):
-    guest = JournalGuest(lab, "db")
-    monitor = guest.create_path("qmp")
-    add_vm(lab, "db", initial_hosts=["r1"], xml=add_qemu_option(
-        guest.make_xml(), "-qmp", f"unix:{monitor},server=on,wait=off"))
-    wait_for_state(lab, "db", "running")
-    libvirtd_pid = lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"])
-    with ThreadPoolExecutor() as executor:
-        # libvirtd stops within a snapshot, and the test sends the rest of its commands.
-        with socket.create_server(("127.0.0.1", 0)) as server:
-            server.settimeout(60)
-            executor.submit(run_virsh, lab, "r1-h1", make_snapshot_command("db"),
-                            xml=make_nbd_snapshot_xml(server.getsockname()[1]))
-            with server.accept()[0]:
-                os.kill(libvirtd_pid, signal.SIGSTOP)
-        try:
-            send_qmp_commands(monitor, list_snapshot_commands(create_overlay(guest)))
-            guest.wait_for_writes()
-            epoch = kill_guest(lab)
-        finally:
-            os.kill(libvirtd_pid, signal.SIGKILL)
-    vm = wait_for_start(lab, epoch)
-    assert vm["state"] == "error" and "top image is uncertain" in vm["reason"]
-
-
-def test_restarts_after_a_snapshot_whose_alias_check_is_pending(lab):
-    start_journal_guest(guest := JournalGuest(lab, "db"))
-    block_list_requests(lab)
-    epoch, pids = lab.get_vms()["db"]["epoch"], find_pids(lab, "db")
-    take_snapshot(lab, overlay := guest.create_path("overlay"))
-    # Either shows that the supervisor has read the snapshot's end.
-    marker = overlay.with_suffix(".qfence-switch")
-
-    def has_recorded_switch():
-        with suppress(FileNotFoundError):
-            if "<mirror" not in marker.read_text():
-                return True
-        return str(overlay) in (xml := get_stored_xml(lab)) and "<mirror" not in xml
-
-    wait_until(has_recorded_switch)
-    os.kill(*pids, signal.SIGKILL)
     assert_recovery(guest, wait_for_start(lab, epoch))
 
 
@@ -160,12 +96,10 @@ def test_fails_over_during_a_pull_mode_backup(lab):
                 shutdown_timeout_ms=0)
     run_virsh(lab, "r1-h1", "backup-begin db /dev/stdin", xml=f"""<domainbackup mode='pull'>
         <server transport='unix' socket='{idle_image}.socket'/></domainbackup>""")
-    record = idle_image.with_suffix(".img.qfence-scratch")
-    poll_condition(record.exists, 10)
     vm = wait_for_failover(lab)
     assert vm["state"] == "running", vm["reason"]
-    wait_until(lambda: not record.exists())
-    assert list(idle_image.parent.glob("idle.img.[0-9]*")), "the next start finds the scratch file"
+    (scratch,) = idle_image.parent.glob("idle.img.[0-9]*")
+    wait_until(lambda: idle_image.stat().st_mtime_ns > scratch.stat().st_mtime_ns)
     assert lab.send_request("POST", "/v1/vms/db/restart", via="r2").is_ok
     vm = wait_until(lambda: (current := lab.get_vms(via="r2")["db"])["epoch"] > vm["epoch"]
                     and current["state"] in ("running", "error") and current)

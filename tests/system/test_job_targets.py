@@ -2,17 +2,15 @@
 
 import re
 import subprocess
-from contextlib import suppress
 
 import pytest
 
 from journal_guests import make_nbd_source, serve_nbd_export
-from known_issue import poll_condition
-from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
+from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
-from test_disk_aliases import create_link, wait_for_owner_record
+from test_disk_aliases import create_link
 from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_write
 
 
@@ -41,24 +39,17 @@ def start_clone(lab, name, template, host):
     return wait_for_state(lab, name, "running")["epoch"]
 
 
-def wait_for_disk_list(lab):
-    """Waits until the disk list of r1-h1 reflects every earlier commit."""
-    (request := lab.hosts["r1-h1"].runtime_directory / "list-requests/test").touch()
-    wait_until(lambda: not request.exists())
-
-
 def disable_vm(lab, name):
     assert lab.run_cli("vm", "disable", name, "--wait").returncode == 0
 
 
-def assert_job_ends_guest(lab, command, xml=""):
-    wait_for_disk_list(lab)
-    epoch = lab.get_vms()["db"]["epoch"]
-    with suppress(subprocess.CalledProcessError):
-        run_virsh(lab, "r1-h1", command, xml=xml)
-    assert poll_condition(lambda: lab.get_vms()["db"]["epoch"] > epoch, 30)
-    assert "would have overwritten another VM's disk" in lab.run_cli("events").stdout
-    wait_for_state(lab, "db", "running")
+def assert_job_is_refused(lab, command, xml=""):
+    pids = find_pids(lab, "db")
+    result = subprocess.run(
+        ["virsh", "-c", lab.cluster.hypervisor.get_uri(lab.hosts["r1-h1"]), command], input=xml,
+        text=True, capture_output=True, check=False)
+    assert result.returncode and re.search("qfence: .*VM web", result.stderr), result.stderr
+    assert run_virsh(lab, "r1-h1", "domstate", "db") == ["running"] and find_pids(lab, "db") == pids
 
 
 @pytest.mark.parametrize("image_format, state", [("raw", "stopped"), ("qcow2", "queued")])
@@ -72,7 +63,7 @@ def test_block_copy_does_not_overwrite_the_disk_of_a_vm_without_a_host(lab, imag
     add_vm(lab, "web", xml.replace("cache=", f"type='{image_format}' cache="),
            **{"stopped": {"enabled": False}, "queued": {"memory_mib": 1 << 24}}[state])
     wait_for_state(lab, "web", state)
-    assert_job_ends_guest(
+    assert_job_is_refused(
         lab, f"blockcopy db vda {create_link(path)} --reuse-external --format {image_format}")
     assert path.read_bytes() == content
 
@@ -86,22 +77,22 @@ def test_block_job_does_not_overwrite_the_template_of_a_disabled_vm(lab, job):
     if job == "commit":
         start_clone(lab, "db", template, "r1")
         wait_for_write(template.with_name("db.qcow2"))
-        assert_job_ends_guest(lab, "blockcommit db vda --active")
+        assert_job_is_refused(lab, "blockcommit db vda --active")
     else:
         wait_for_write(start_guest(lab)[1])
-        assert_job_ends_guest(lab, f"blockcopy db vda {template} --reuse-external --format raw")
+        assert_job_is_refused(lab, f"blockcopy db vda {template} --reuse-external --format raw")
     assert template.read_bytes() == content
 
 
-def test_block_copy_onto_the_network_disk_of_another_vm_ends_with_its_first_requests(lab):
+def test_block_copy_does_not_overwrite_the_network_disk_of_another_vm(lab):
     _, source = start_guest(lab)
-    (path := source.with_name("unit")).write_bytes(b"d" * source.stat().st_size)
+    (path := source.with_name("unit")).write_bytes(content := b"d" * source.stat().st_size)
     with serve_nbd_export(path) as (_, port):
         disk = f"""<disk type='network'><driver type='raw'/>{make_nbd_source(port)}
             <target dev='vda'/></disk>"""
         add_vm(lab, "web", make_domain_xml("web", disk), enabled=False)
-        assert_job_ends_guest(
-            lab, "blockcopy db vda --xml /dev/stdin --reuse-external --bandwidth 1 --bytes", disk)
+        assert_job_is_refused(lab, "blockcopy db vda --xml /dev/stdin --reuse-external", disk)
+    assert path.read_bytes() == content
 
 
 def test_jobs_beside_a_shared_template_keep_their_guest(lab):
@@ -110,10 +101,9 @@ def test_jobs_beside_a_shared_template_keep_their_guest(lab):
     add_vm(lab, "template", xml, enabled=False)
     start_clone(lab, "web", template, "r2")
     epoch = start_clone(lab, "db", template, "r1")
-    with pytest.raises(subprocess.CalledProcessError):  # QEMU finds the image lock of web.
+    with pytest.raises(subprocess.CalledProcessError):
         run_virsh(lab, "r1-h1", "blockcommit db vda --active")
     disable_vm(lab, "web")
-    wait_for_disk_list(lab)
     take_snapshot(lab, template.with_name("committed"))
     run_virsh(lab, "r1-h1", "blockcommit db vda --active --shallow --pivot")
     take_snapshot(lab, template.with_name("pulled"))
@@ -131,21 +121,20 @@ def test_commit_into_a_read_only_template_fails_and_keeps_its_guest(lab):
     template.chmod(0o444)
     add_vm(lab, "template", xml, enabled=False)
     epoch = start_clone(lab, "db", template, "r1")
-    wait_for_disk_list(lab)
     with pytest.raises(subprocess.CalledProcessError):
         run_virsh(lab, "r1-h1", "blockcommit db vda --active")
     wait_for_write(template.with_name("db.qcow2"))
     assert lab.get_vms()["db"]["epoch"] == epoch
 
 
-def test_template_starts_only_while_no_clone_has_a_host(lab):
+def test_no_vm_gets_a_template_that_only_the_header_of_a_clone_names(lab):
     xml, template = create_file_guest(lab, "template")
     add_vm(lab, "db", re.sub("<backingStore.*</backingStore>", "", make_clone_xml("db", template),
                              flags=re.DOTALL), shutdown_timeout_ms=0)
-    wait_for_owner_record(template)
-    add_vm(lab, "template", xml)
-    vm = wait_until(lambda: (vm := lab.get_vms()["template"])["state"] == "error" and vm, 30)
-    assert "VM db has a backing image on the same storage" in vm["reason"]
+    wait_for_state(lab, "db", "running")
+    with pytest.raises(AssertionError, match="is a backing image of VM db"):
+        add_vm(lab, "template", xml)
     disable_vm(lab, "db")
-    template.with_name("db.qcow2").unlink()
-    assert lab.run_cli("vm", "enable", "template", "--wait").returncode == 0
+    assert lab.run_cli("vm", "remove", "db").returncode == 0
+    add_vm(lab, "template", xml)
+    wait_for_state(lab, "template", "running")

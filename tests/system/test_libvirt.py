@@ -7,12 +7,14 @@ import sys
 
 import pytest
 
-from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
+from libvirt_guests import (add_vm, create_file_guest, find_pids, find_supervisor_pid,
+                            run_virsh, wait_for_state)
 from qfence_lab.evidence import NS_PER_S, Evidence
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
 from qfence_lab.processes import get_process_state, get_program_path
+from test_running_domain import wait_for_write
 from vm_processes import list_vm_processes, read_instances, wait_for_writer
 
 
@@ -33,7 +35,8 @@ def test_demo_recovers_guest_of_cut_off_host(tmp_path):
     assert old.write_times_ns[-1] < new.write_times_ns[0] and old.epoch < new.epoch
 
 
-def test_guest_survives_restarts_and_is_fenced_without_libvirtd(lab):
+@pytest.mark.parametrize("hung_program", ["libvirtd", "supervisor"])
+def test_guest_survives_restarts_and_is_fenced_although_a_program_hangs(lab, hung_program):
     first_epoch = wait_for_writer(lab, "vm-1").epoch
     processes = list_vm_processes(lab)
     host = lab.hosts["r1-h1"]
@@ -45,12 +48,15 @@ def test_guest_survives_restarts_and_is_fenced_without_libvirtd(lab):
     assert run_virsh(lab, "r1-h1", "list", "--name", "--transient") == ["vm-1"]
     assert list_vm_processes(lab) == processes
 
-    os.kill(lab.cluster.hypervisor.get_libvirtd_pid(host), signal.SIGSTOP)
+    os.kill(lab.cluster.hypervisor.get_libvirtd_pid(host) if hung_program == "libvirtd"
+            else find_supervisor_pid(lab, "r1-h1"), signal.SIGSTOP)
+    wait_for_write(lab.cluster.block_service.get_image_path("vm-1"))
     lab.inject("partition", hosts=["r1"])
     wait_until(lambda: list_vm_processes(lab) - processes)
     wait_for_writer(lab, "vm-1", min_epoch=first_epoch + 1)
     evidence = lab.stop()
-    assert evidence.get_host_events("undrained") and not evidence.get_host_events("reset")
+    assert bool(evidence.get_host_events("undrained")) == (hung_program == "supervisor")
+    assert not evidence.get_host_events("reset")
 
 
 def test_guest_restarts_after_crash_and_dies_with_its_watchdog(lab):

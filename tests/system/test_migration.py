@@ -1,13 +1,10 @@
 """Live migration with both drivers: one writer throughout, and the VM ends up running."""
 
 import os
-import re
 import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
@@ -67,43 +64,18 @@ def test_migration_succeeds_if_libvirtd_answers_long_after_the_source_exits(star
     assert target_instance.first_marker == source_instance.last_marker + 1
 
 
-def find_lease_holder(path):
-    inode = path.stat().st_ino if path.exists() else None
-    match = re.search(rf"LEASE +ACTIVE +READ +(\d+) \S+:{inode} ", Path("/proc/locks").read_text())
-    return match and int(match[1])
-
-
-def test_source_that_dies_in_a_drain_blocks_no_status_write_and_fails_the_wait(start_lab):
+def test_source_that_dies_in_a_drain_fails_the_wait(start_lab):
     lab = start_lab(make_document("libvirt", 3) | {"vms": []})
     assert lab.run_cli("cluster", "set", "migration_bandwidth_mib_s=1").returncode == 0
     write_guest_image(lab.cluster.block_service.get_image_path("vm-1"))
     add_vm(lab, "vm-1", make_domain_xml("vm-1").replace(">16<", ">8192<"), memory_mib=8192,
            initial_hosts=["r1"], live_migration=True)
     wait_for_writer(lab, "vm-1")
-    hypervisor, host = lab.cluster.hypervisor, lab.hosts["r1-h1"]
     (source_pid,) = find_pids(lab, "vm-1")
-    (status_path,) = hypervisor.get_home(host).rglob("vm-1.xml.new")
-    supervisor_pid = wait_until(lambda: find_lease_holder(status_path))
-
-    def open_status_file():
-        with suppress(BlockingIOError):
-            os.close(os.open(status_path, os.O_WRONLY | os.O_NONBLOCK))
-            return True
-
     with ThreadPoolExecutor() as executor:
         drain = executor.submit(lab.run_cli, "host", "drain", "r1-h1", "--wait", timeout_s=200)
         wait_until(lambda: lab.get_vms()["vm-1"].get("migration", {}).get("transferred_mib"), 120)
-        libvirtd_pid = hypervisor.get_libvirtd_pid(host)
-        send_signal(libvirtd_pid, signal.SIGSTOP)
-        with open(os.pidfd_open(source_pid)) as source:
-            send_signal(source_pid, signal.SIGKILL)
-            assert select.select([source], [], [], 120)[0]
-        # libvirt 11 writes the status here, while the supervisor waits for its answer.
-        with open(os.pidfd_open(supervisor_pid)) as supervisor:
-            wait_until(open_status_file, 120)
-            has_supervisor_exited = bool(select.select([supervisor], [], [], 1)[0])
-        send_signal(libvirtd_pid, signal.SIGCONT)
-    assert not has_supervisor_exited
+        send_signal(source_pid, signal.SIGKILL)
     assert drain.result().returncode != 0
     assert "the live migration of 1 VM ended in a restart" in drain.result().stderr
 

@@ -151,7 +151,7 @@ def inject_faults(lab, deadline_s):
 
 
 def wait_for_outcome(guest):
-    """Returns whether the guest writes. After a crash during a switch, it needs an operator."""
+    """No interrupted operation may need an operator."""
     count = len(guest.read_confirmed_numbers())
 
     def find_settled_vm():
@@ -161,8 +161,7 @@ def wait_for_outcome(guest):
 
     vm = wait_until(find_settled_vm, 180, f"a write or an error of {guest.name}")
     print(vm)
-    assert vm["state"] == "running" or "top image is uncertain" in vm["reason"]
-    return vm["state"] == "running"
+    assert vm["state"] == "running", vm["reason"]
 
 
 @mark_slow
@@ -188,7 +187,7 @@ def test_random_disk_operations_lose_no_confirmed_write(start_lab):
         for operator in operators:
             print(f"{operator.name} switched its image {operator.switch_count} times")
             operator.abort_job()
-            if wait_for_outcome(operator.guest):
-                assert lab.send_request("POST", f"/v1/vms/{operator.name}/restart").is_ok
-                wait_for_outcome(operator.guest)
+            wait_for_outcome(operator.guest)
+            assert lab.send_request("POST", f"/v1/vms/{operator.name}/restart").is_ok
+            wait_for_outcome(operator.guest)
             operator.guest.assert_increasing_numbers()

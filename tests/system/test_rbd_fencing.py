@@ -4,6 +4,7 @@ import itertools
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -129,13 +130,14 @@ def test_disk_that_is_attached_again_is_not_written_before_it_is_reported(start_
     run_virsh(lab, "r1-h1", "detach-disk", name, "sda")
     wait_until(lambda: "sda" not in run_virsh(lab, "r1-h1", "domblklist", name))
     counter = ceph.read_counter(name)
-    run_virsh(lab, "r1-h1", "attach-device", name, "/dev/stdin",
-              xml=re.search(r"(?s)<disk.*</disk>", xml)[0])
-    new_clients = wait_until(lambda: set(ceph.list_clients(name)))
-    wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", name) == ["paused"])
-    assert ceph.read_counter(name) == counter
-    lab.inject("restart", hosts=["all"])
-    wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", name) == ["running"])
+    with ThreadPoolExecutor() as executor:
+        hot_plug = executor.submit(run_virsh, lab, "r1-h1", "attach-device", name, "/dev/stdin",
+                                   xml=re.search(r"(?s)<disk.*</disk>", xml)[0])
+        new_clients = wait_until(lambda: set(ceph.list_clients(name)))
+        assert not hot_plug.done() and ceph.read_counter(name) == counter
+        lab.inject("restart", hosts=["all"])
+    hot_plug.result()
+    wait_until(lambda: ceph.read_counter(name) > counter)
     wait_until(lambda: lab.get_json("/v1/datastores/ceph", "r1")["unprotected_vms"] == [])
     lab.inject("crash", hosts=["r1-h1"])
     wait_until(lambda: lab.run_cli("host", "confirm-off", "r1-h1").returncode == 0)

@@ -5,7 +5,6 @@ import re
 import signal
 import socket
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -22,13 +21,6 @@ HOOK_PATH = Path(__file__).parents[2] / "packaging/debian/etc/libvirt/hooks/qemu
 @pytest.fixture
 def lab(start_lab):
     return start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
-
-
-@pytest.fixture
-def long_lease_lab(start_lab):
-    """Its watchdog does not freeze a guest while a test keeps the host's daemon down."""
-    return start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500,
-                                      lease_ms=45000))
 
 
 def start_guest(lab, devices="", **fields):
@@ -87,7 +79,7 @@ def test_failover_continues_on_snapshot_and_hot_plugged_disk(lab):
     assert base.read_bytes() == base_content
 
 
-def test_follows_commit_and_copy_and_refuses_start_during_copy(lab):
+def test_follows_commit_and_copy_and_fails_over_while_a_copy_is_ready(lab):
     _, base = start_guest(lab, max_restart=0, max_relocate=0)
     overlay, copy = base.with_suffix(".snap"), base.with_suffix(".copy")
     take_snapshot(lab, overlay)
@@ -98,100 +90,17 @@ def test_follows_commit_and_copy_and_refuses_start_during_copy(lab):
     run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", copy, "--wait")
     wait_until(lambda: str(copy) in get_stored_xml(lab))
 
-    assert f"could switch from {base} to {copy}" in wait_for_failover(lab)["reason"]
-    assert lab.send_request("POST", "/v1/vms/db/expect-disk", {"target": "vda"}, via="r2").is_ok
-    assert lab.send_request("POST", "/v1/vms/db/enable", via="r2").is_ok
+    assert list_open_images(lab, wait_for_failover(lab)["host"]) == [str(base)]
     wait_for_write(base)
 
 
-def assert_guest_pauses_until_snapshot_is_committed(lab, overlay):
-    lab.inject("crash", hosts=["r1"], target="daemon")
-    take_snapshot(lab, overlay)
-    wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", "db") == ["paused"])
-    lab.inject("restart", hosts=["r1"])
-    wait_until(lambda: str(overlay) in get_stored_xml(lab))
-    wait_for_write(overlay)
-
-
-def test_guest_pauses_until_its_new_disk_is_committed(long_lease_lab):
-    lab = long_lease_lab
-    _, base = start_guest(lab)
-    assert_guest_pauses_until_snapshot_is_committed(lab, base.with_suffix(".snap"))
-    wait_until(lambda: not list(base.parent.glob("*.qfence-switch")))
-
-
-@pytest.mark.parametrize("is_announced", [False, True])
-def test_refuses_start_below_overlay_that_was_not_committed(lab, is_announced):
-    _, base = start_guest(lab, max_restart=0, max_relocate=0)
-    # Only the record reveals an overlay in another directory.
-    overlay = (base.parent / "libvirt" if is_announced else base.parent) / "db.snap"
-    if is_announced:
-        assert lab.send_request("POST", "/v1/vms/db/expect-disk",
-                                {"target": "vda", "path": str(overlay)}).is_ok
-    lab.inject("crash", hosts=["r1"], target="daemon")
-    take_snapshot(lab, overlay)
-    assert list_open_images(lab, "r1-h1") == [str(overlay)]
-    # After a slow snapshot, the supervisor pauses the guest before its first write to the overlay.
-    wait_until(lambda: os.utime(overlay) or overlay.stat().st_mtime_ns > base.stat().st_mtime_ns)
-    vm = wait_for_failover(lab)
-    assert vm["state"] == "error" and "uncertain" in vm["reason"] and str(overlay) in vm["reason"]
-
-
-@pytest.mark.parametrize("operation", ["snapshot", "reused_overlay", "copy"])
-def test_refuses_start_after_unannounced_switch_into_another_directory(lab, operation):
-    _, base = start_guest(lab, max_restart=0, max_relocate=0)
-    image = base.parent / "libvirt" / "db.new"
-    lab.inject("crash", hosts=["r1"], target="daemon")
-    if operation == "copy":
-        run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", image, "--wait", "--pivot")
-    elif operation == "reused_overlay":
-        subprocess.run(["qemu-img", "create", "-qu", "-fqcow2", "-Fraw", "-b", base, image, "1M"],
-                       check=True)
-        image.chmod(0o666)
-        take_snapshot(lab, image, "--reuse-external")
-    else:
-        take_snapshot(lab, image)
-    assert list_open_images(lab, "r1-h1") == [str(image)]
-    vm = wait_for_failover(lab)
-    assert vm["state"] == "error" and f"delete {base}.qfence-switch" in vm["reason"]
-
-
-def test_snapshot_waits_for_the_cluster_if_no_marker_can_be_written(long_lease_lab):
-    lab = long_lease_lab
-    _, base = start_guest(lab)
-    overlay = base.parent / "libvirt" / "db.snap"
-    Path(f"{base}.qfence-switch").mkdir()
-    lab.inject("crash", hosts=["r1"], target="daemon")
-    with ThreadPoolExecutor() as executor:
-        snapshot = executor.submit(take_snapshot, lab, overlay)
-        with pytest.raises(TimeoutError):
-            snapshot.result(1.5)
-        wait_until(lambda: get_process_state(*find_pids(lab, "db")) == "T")
-        lab.inject("restart", hosts=["r1"])
-        snapshot.result()
-    wait_until(lambda: str(overlay) in (text := get_stored_xml(lab)) and "mirror" not in text)
-    wait_for_write(overlay)
-
-
-def has_received_sigstop(pid):
-    """A thread takes the pending signal and stops in one step, but only once it gets a core."""
-    pending_mask = re.search(r"ShdPnd:\s(\w+)", Path(f"/proc/{pid}/status").read_text())[1]
-    return bool(int(pending_mask, 16) & 1 << (signal.SIGSTOP - 1)) or any(
-        get_process_state(thread_id) == "T" for thread_id in os.listdir(f"/proc/{pid}/task"))
-
-
-def test_guest_does_not_execute_until_its_hot_plugged_disk_is_committed(long_lease_lab):
-    lab = long_lease_lab
-    _, base = start_guest(lab)
-    extra = create_file_guest(lab, "extra")[1]
-    (pid,) = find_pids(lab, "db")
-    lab.inject("crash", hosts=["r1"], target="daemon")
-    run_virsh(lab, "r1-h1", "attach-disk", "db", extra, "vdb")
-    assert has_received_sigstop(pid) or run_virsh(lab, "r1-h1", "domstate", "db") == ["paused"]
-    wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", "db") == ["paused"])
-    lab.inject("restart", hosts=["r1"])
-    wait_until(lambda: str(extra) in get_stored_xml(lab))
-    wait_for_write(base)
+def test_refuses_start_below_an_overlay_that_was_made_while_the_vm_was_stopped(lab):
+    _, base = start_guest(lab, shutdown_timeout_ms=0)
+    assert lab.run_cli("vm", "disable", "db", "--wait").returncode == 0
+    subprocess.run(["qemu-img", "create", "-qfqcow2", "-Fraw", "-b", base,
+                    overlay := base.with_suffix(".snap")], check=True)
+    assert lab.send_request("POST", "/v1/vms/db/enable").is_ok
+    assert f"{overlay} is a newer overlay" in wait_for_state(lab, "db", "error")["reason"]
 
 
 def test_virsh_cannot_start_or_migrate_a_second_copy(lab):

@@ -1,13 +1,12 @@
 """After a rolling upgrade, watchdogs and supervisors of both releases run side by side."""
 
-from libvirt_guests import find_pids, wait_for_state
+from libvirt_guests import find_pids, run_virsh, wait_for_state
 from previous_release import use_previous_release
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from test_datastores import run_checked
-from test_running_domain import (assert_guest_pauses_until_snapshot_is_committed, start_guest,
-                                 wait_for_write)
+from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_write
 
 LEASE_MS = 20_000  # A rebooted host rejoins after this time.
 SHORT_LEASE_S = 11.5
@@ -70,10 +69,18 @@ def test_guests_of_the_previous_release_follow_a_snapshot_and_migrate(start_lab)
         lab = start_lab(document)
         _, base = start_guest(lab)
     pids = find_pids(lab, "db")
+    run_virsh(lab, "r1-h1", "backup-begin db /dev/stdin", xml=f"""<domainbackup mode='pull'>
+        <server transport='unix' socket='{base}.socket'/></domainbackup>""")
     upgrade_daemons(lab)
     upgrade_empty_host(lab, "r2-h1")
 
-    assert_guest_pauses_until_snapshot_is_committed(lab, base.with_suffix(".snap"))
+    run_virsh(lab, "r1-h1", "domjobabort", "db")  # It fails unless the backup has continued.
+    lab.inject("crash", hosts=["r1"], target="daemon")
+    take_snapshot(lab, overlay := base.with_suffix(".snap"))
+    wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", "db") == ["paused"])
+    lab.inject("restart", hosts=["r1"])
+    wait_until(lambda: str(overlay) in get_stored_xml(lab))
+    wait_for_write(overlay)
     assert find_pids(lab, "db") == pids
 
     for host in ("r2-h1", "r3-h1"):

@@ -19,25 +19,32 @@ class DescriptorMessage {
   explicit DescriptorMessage(std::string& packet) : data_{packet.data(), packet.size()} {}
   DescriptorMessage(const DescriptorMessage&) = delete;
 
-  bool send_packet(int socket, int attachment) {
+  bool send_packet(int socket, int attachment) { return send_bytes(socket, attachment) >= 0; }
+  // Does not block. Leaves `attachment` unchanged if the packet has none.
+  bool receive_packet(int socket, FileDescriptor& attachment) {
+    return receive_bytes(socket, attachment) >= 0;
+  }
+
+  // These two also suit a stream. They return the number of bytes, or -1.
+  ssize_t send_bytes(int socket, int attachment) {
     cmsghdr* header = CMSG_FIRSTHDR(&message_);
     *header = {
         .cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
     std::memcpy(CMSG_DATA(header), &attachment, sizeof(int));
-    return ::sendmsg(socket, &message_, MSG_NOSIGNAL) >= 0;
+    return ::sendmsg(socket, &message_, MSG_NOSIGNAL);
   }
 
-  // Does not block. Leaves `attachment` unchanged if the packet has none.
-  bool receive_packet(int socket, FileDescriptor& attachment) {
-    if (::recvmsg(socket, &message_, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) {
-      return false;
+  ssize_t receive_bytes(int socket, FileDescriptor& attachment) {
+    const ssize_t byte_count = ::recvmsg(socket, &message_, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+    if (byte_count < 0) {
+      return byte_count;
     }
     if (const cmsghdr* header = CMSG_FIRSTHDR(&message_)) {
       int descriptor = -1;
       std::memcpy(&descriptor, CMSG_DATA(header), sizeof(int));
       attachment.reset(descriptor);
     }
-    return true;
+    return byte_count;
   }
 
  private:

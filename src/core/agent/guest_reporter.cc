@@ -27,6 +27,7 @@ SupervisorDirectives make_directives(const ClusterState& state, const Host& host
   directives.set_feature_version(state.get_data().metadata->feature_version);
   directives.set_awaits_inspection(!get_required_datastores(state, vm).empty() &&
                                    awaits_inspection(state, vm));
+  directives.set_snapshot_metadata(get_snapshot_metadata(vm));
   directives.set_restarts_guest(spec.ha());
   directives.set_has_lost_storage(has_lost_storage(state, vm, host));
   directives.set_guest_timeout_ms(spec.guest_timeout_ms());
@@ -106,6 +107,9 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
   if (is_stopped && vm.state == VmState::kRunning &&
       get_stop_report_delay(state, *report) > Duration::zero()) {
     guest.mutable_condition()->set_state("stopped");  // The VM stays running while its I/O drains.
+  }
+  if (status.has_snapshot_metadata() && status.snapshot_metadata() != get_snapshot_metadata(vm)) {
+    guest.set_snapshot_metadata(status.snapshot_metadata());
   }
   guest.set_host(host.id.get_value());
   guest.set_vm(vm.id.get_value());

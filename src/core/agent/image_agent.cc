@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "core/agent/version_2_image_checks.h"
 #include "core/state/disks/image_claims.h"
 #include "core/state/guests/guest_status.h"
@@ -36,6 +37,20 @@ std::optional<Response> find_resolution_failure(const ImageResolution& resolutio
   }
   return make_failure(
       error->code == ErrorCode::kSystem ? Failure::STORAGE_UNAVAILABLE : Failure::OTHER, *error);
+}
+
+// A VM that has never started has no keys, so only its source can match the target of a link.
+Status check_link_targets(const DiskTable& table, VmId vm, const std::vector<ImageFacts>& images) {
+  for (const ImageFacts& facts : images) {
+    cluster_pb::Image target;
+    target.set_source(facts.canonical_path());
+    if (const DiskTable::User user = table.find_other_user(vm, target, DiskTable::Use::kExclusive);
+        user.image != nullptr && facts.image().role() != ResolvedImage::BACKING) {
+      return make_error(ErrorCode::kConflict, "disk {} is also writable by VM {}",
+                        sanitize_text(facts.image().source()), table.get_disks(user.vm).vm_name());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -261,9 +276,10 @@ class ImageAgent::Reconciliation {
     }
     const std::vector<ImageFacts> images = resolution.list_facts();
     const Result<ClaimNeed> need =
-        check_version_2_conflicts(state_, vm_, images, true).and_then([&] {
-          return submit_claim(images, false);
-        });
+        check_version_2_conflicts(state_, vm_, images, true)
+            .and_then(
+                [&] { return check_link_targets(state_.get_data().disk_table, vm_.id, images); })
+            .and_then([&] { return submit_claim(images, false); });
     if (!need) {
       return make_failure(Failure::UNSAFE, need.error());
     }

@@ -321,14 +321,6 @@ void add_removed_sources(pugi::xml_document& extract, const pugi::xml_document& 
   }
 }
 
-void add_snapshot_mirrors(const pugi::xml_document& document) {
-  for (pugi::xml_node disk : list_disks(document)) {
-    if (is_writable(disk) && !disk.child("mirror")) {
-      set_attribute(disk.append_child("mirror").append_child("source"), "file", kUnknownOverlay);
-    }
-  }
-}
-
 }  // namespace
 
 void make_media_optional(const pugi::xml_document& document) {
@@ -339,19 +331,10 @@ void make_media_optional(const pugi::xml_document& document) {
   }
 }
 
-std::string mark_unready_mirrors(const std::string& live_xml, bool has_snapshot_job, Epoch epoch) {
+std::string mark_unready_mirrors(const std::string& live_xml, Epoch epoch) {
   const pugi::xml_document document = parse_xml(live_xml);
-  if (has_snapshot_job) {
-    add_snapshot_mirrors(document);
-  }
   for (const pugi::xml_node disk : list_disks(document)) {
-    // After a pivot, libvirtd saves the old source once more, and a <mirror> with neither
-    // attribute.
-    if (const pugi::xml_node mirror = disk.child("mirror");
-        (mirror.attribute("job") && !mirror.attribute("ready")) ||
-        identify_mirror(disk) == kUnknownOverlay) {
-      set_attribute(mirror, kUnreadyEpochAttribute, std::to_string(epoch.get_value()));
-    }
+    set_attribute(disk.child("mirror"), kUnreadyEpochAttribute, std::to_string(epoch.get_value()));
   }
   return format_node(document.child("domain"));
 }
@@ -372,8 +355,7 @@ std::string remove_unready_mirrors(const std::string& xml, Epoch epoch) {
   return format_node(document.child("domain"));
 }
 
-std::string extract_devices(const std::string& live_xml, bool has_snapshot_job,
-                            const std::string& previous_devices) {
+std::string extract_devices(const std::string& live_xml, const std::string& previous_devices) {
   const pugi::xml_document live = parse_xml(live_xml);
   pugi::xml_document extract;
   pugi::xml_node domain = extract.append_child("domain");
@@ -385,9 +367,6 @@ std::string extract_devices(const std::string& live_xml, bool has_snapshot_job,
     if (find_device(followed_devices, get_device_key(device)) == device) {
       devices.append_copy(device);
     }
-  }
-  if (has_snapshot_job) {
-    add_snapshot_mirrors(extract);
   }
   // In reverse document order, so that a node is removed after its descendants.
   pugi::xpath_node_set runtime_values = devices.select_nodes(

@@ -3,8 +3,8 @@
 // Keeps a VM's libvirt_xml in line with its running domain, which snapshots, block jobs and
 // hot-plugs change. `devices` is a result of extract_devices(). Performs no I/O.
 //
-// A stored disk has a <mirror> while the domain may switch to that image before the definition can
-// follow: during a snapshot, block copy or commit, and after `qfence vm expect-disk`.
+// A stored disk has a <mirror> during a block copy or an active commit. Without
+// kUnreadyEpochAttribute, the guest may have written that image in place of the disk's source.
 
 #include <string>
 #include <vector>
@@ -18,18 +18,15 @@ namespace qfence {
 // A running domain's CD-ROM image may be a local or temporary file, and must not prevent a start.
 void make_media_optional(const pugi::xml_document& document);
 
-// Sets kUnreadyEpochAttribute for each block job that is not ready, and so cannot pivot. With
-// has_snapshot_job, which must be unable to switch a running guest, each other disk gets it too.
-std::string mark_unready_mirrors(const std::string& live_xml, bool has_snapshot_job, Epoch epoch);
+// Sets kUnreadyEpochAttribute for each <mirror> of a domain whose guest pauses during a pivot.
+std::string mark_unready_mirrors(const std::string& live_xml, Epoch epoch);
 // Removes each <mirror> that proves to a start at `epoch` that its disk's source has every write.
 std::string remove_unready_mirrors(const std::string& xml, Epoch epoch);
 
 // Returns the name, disks, interfaces and SCSI controllers of a running domain, without the
-// values that belong to one QEMU process. With has_snapshot_job each writable disk gets a <mirror>,
-// because libvirt names the overlays only after the switch. previous_devices is the previous result
-// for the same QEMU process, which tells an unplugged disk from one that its start dropped.
-std::string extract_devices(const std::string& live_xml, bool has_snapshot_job = false,
-                            const std::string& previous_devices = "");
+// values that belong to one QEMU process. previous_devices is the previous result for the same
+// process, which tells an unplugged disk from one that its start dropped.
+std::string extract_devices(const std::string& live_xml, const std::string& previous_devices = "");
 
 // Applies to `xml` what `devices` changes in stored_xml. Returns `xml` itself if that is nothing.
 // `xml` is stored_xml, or the definition that will replace it.

@@ -1,24 +1,21 @@
 #include "libvirt/devices/device_follower.h"
 
-#include <tuple>
-
+#include "base/text.h"
+#include "core/guest/device_reporter.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
 #include "formats/domain_xml/writable_disks.h"
-#include "libvirt/devices/disk_verifier.h"
-#include "libvirt/devices/marker_writer.h"
-#include "libvirt/devices/snapshot_probe.h"
-#include "libvirt/devices/status_gate.h"
 #include "libvirt/launch/running_disks.h"
 
 namespace qfence {
 namespace {
 
-constexpr Duration kCommitTimeout = 900ms;
-// By then QEMU's monitor holds the command that pauses the guest.
-constexpr Duration kHotPlugStopTimeout = kCommitTimeout + 200ms;
-constexpr Duration kCallRetryInterval = 500ms;
 constexpr Duration kSecureRetryInterval = 10s;
+// libvirtd saves the result of a switch within this time, unless it has never received it.
+constexpr Duration kForgottenSwitchTime = 5s;
+// The guest stays paused for this long while libvirtd does not save a disk that only it can
+// describe.
+constexpr Duration kDescriptionTimeout = 60s;
 
 // libvirt also opens a data file that only an image's header names, and no VM has claimed.
 std::string describe_unclaimed_data_file(const std::string& xml, const std::string& devices) {
@@ -35,130 +32,100 @@ std::string describe_unclaimed_data_file(const std::string& xml, const std::stri
   return {};
 }
 
+std::string describe_forgotten_switch(const std::string& live_xml, const std::string& devices) {
+  std::vector<std::string> images;
+  const std::vector<WritableDisk> known_disks = list_writable_disks(live_xml, "", false);
+  for (const WritableDisk& disk : list_writable_disks(devices, "", false)) {
+    if (std::ranges::count(known_disks, disk) == 0) {
+      images.push_back(disk.identity);
+    }
+  }
+  return fmt::format(
+      "libvirtd does not know that QEMU uses {}; run `qfence vm restart` before any other change "
+      "of its disks",
+      images.empty() ? "other backing images" : format_names(images));
+}
+
 class DeviceFollower : public SupervisorModule {
  public:
   explicit DeviceFollower(SupervisedDomain& domain)
-      : domain_(domain), gate_(domain), committed_xml_(domain.get_stored_xml()) {}
+      : domain_(domain), reporter_(domain.get_stored_xml(), domain.get_options().owner.epoch) {}
 
   MonotonicTime update(MonotonicTime now) override {
-    gate_.admit_write(now);
     // The definition must not follow a target that has opened other disks than its source.
     if (domain_.is_standby()) {
       return MonotonicTime::max();
     }
-    const MonotonicTime query_time = verifier_.update(now);
-    const MonotonicTime probe_time = snapshot_.update(gate_.get_write_count(), now);
-    observe_domain(now);
-    ControlChannel& control = domain_.get_control();
-    // Without a commit, a guest that has got another VM's disk stays paused.
-    const bool is_stored = control.get_directives().stored_device_sequence() == sequence_;
-    if (has_sent_devices_ && !markers_.has_obsolete_marker(now)) {
-      control.update_status([&](SupervisorStatus& status) {
-        status.set_devices(devices_);
-        status.set_device_sequence(sequence_);
-      });
+    if (const std::optional<std::string> xml = reporter_.observe_domain(
+            domain_.get_status().live_xml, domain_.get_operation_status())) {
+      report_devices(*xml);
     }
-    if (!is_committed_ && is_stored) {
-      committed_xml_ = follow_devices(committed_xml_, committed_xml_, devices_);
-      domain_.set_committed_xml(committed_xml_);
-      is_committed_ = true;
-      has_uncommitted_disks_ = false;
-      markers_.handle_commit();
+    if (reporter_.handle_acknowledgement(
+            domain_.get_control().get_directives().stored_device_sequence())) {
+      domain_.set_committed_xml(reporter_.get_committed_xml());
     }
-    if (!has_uncommitted_disks_) {
-      verifier_.report_problem();
-    }
-    return std::min({query_time, probe_time, stop_until_recorded(now), pause_until_committed(now),
-                     secure_disks(now)});
+    return std::min({continue_operation(now), update_disk_view(now), secure_disks(now)});
   }
 
  private:
-  // The hash of the corrected XML, has_snapshot_job and should_mark: the inputs of
-  // observe_domain().
-  using Observation = std::tuple<std::size_t, bool, bool>;
-
-  // Whether a job's next phase would be recorded before the guest can write the job's image.
-  bool can_record_job_phase() const {
-    return gate_.is_effective() && !domain_.get_status().has_ready_job &&
-           verifier_.is_status_trusted() && !snapshot_.can_write_overlay();
-  }
-
-  void observe_domain(MonotonicTime now) {
-    std::string live_xml = verifier_.get_corrected_xml();
-    const bool has_snapshot_job = verifier_.may_have_unknown_image();
-    const bool should_mark = can_record_job_phase();
-    if (const Observation observation{std::hash<std::string>()(live_xml), has_snapshot_job,
-                                      should_mark};
-        std::exchange(observation_, observation) == observation) {
-      return;
-    }
-    if (should_mark) {
-      live_xml =
-          mark_unready_mirrors(live_xml, has_snapshot_job, domain_.get_options().owner.epoch);
-    }
-    if (const std::size_t hash = std::hash<std::string>()(live_xml) + (has_snapshot_job ? 1 : 0);
-        live_xml.empty() || std::exchange(live_xml_hash_, hash) == hash) {
-      return;
-    }
-    const pugi::xml_document document = parse_xml(live_xml);
-    const Status status = check_devices(document, domain_.get_options().get_context());
+  void report_devices(const std::string& xml) {
+    const Status status = check_devices(parse_xml(xml), domain_.get_options().get_context());
     domain_.set_problem("devices", status ? "" : status.error().message);
-    if (std::string devices = extract_devices(live_xml, has_snapshot_job, devices_);
-        devices != devices_) {
-      devices_ = std::move(devices);
-      ++sequence_;
-      change_time_ = now;
-      // An earlier report may be committed, also if this one undoes it.
-      has_uncommitted_disks_ |= !list_changed_disks(committed_xml_, devices_).empty();
-      const std::string followed_xml = follow_devices(committed_xml_, committed_xml_, devices_);
-      has_sent_devices_ |= followed_xml != committed_xml_;
-      domain_.set_problem("unclaimed", describe_unclaimed_data_file(followed_xml, devices_));
-      is_committed_ = !has_sent_devices_;
-      secure_time_ = {};
-      if (has_uncommitted_disks_) {
-        markers_.handle_change(committed_xml_, devices_, now);
-      }
+    const std::string& devices = reporter_.get_devices();
+    const std::string& committed_xml = reporter_.get_committed_xml();
+    domain_.set_problem("unclaimed",
+                        describe_unclaimed_data_file(
+                            follow_devices(committed_xml, committed_xml, devices), devices));
+    secure_time_ = {};
+    if (reporter_.get_sequence() != 0) {
+      domain_.get_control().update_status([&](SupervisorStatus& report) {
+        report.set_devices(devices);
+        report.set_device_sequence(reporter_.get_sequence());
+      });
     }
   }
 
-  // Invariant: the guest cannot write another image of a disk before the committed definition, or a
-  // marker of the current image, names it or has a <mirror> without kUnreadyEpochAttribute.
-  MonotonicTime stop_until_recorded(MonotonicTime now) {
-    MonotonicTime wakeup_time = markers_.update(now);
-    bool must_stop = (markers_.has_unrecorded_switch() && has_uncommitted_disks_);
-    if (has_uncommitted_disks_ && !markers_.has_marked_switch() &&
-        now < change_time_ + kHotPlugStopTimeout) {
-      must_stop |= domain_.get_status().state == "running";
-      wakeup_time = std::min(wakeup_time, change_time_ + kHotPlugStopTimeout);
+  MonotonicTime continue_operation(MonotonicTime now) {
+    const DiskOperationStatus& proxy = domain_.get_operation_status();
+    domain_.set_hold("devices", proxy.is_switching());
+    const CommitVerdict verdict = reporter_.get_verdict();
+    description_deadline_ = verdict == CommitVerdict::kReveal && proxy.is_switching()
+                                ? std::min(description_deadline_, now + kDescriptionTimeout)
+                                : MonotonicTime::max();
+    if (verdict == CommitVerdict::kForgotten || now >= description_deadline_) {
+      exit_with_line(
+          "error libvirtd has not saved a change of the guest's disks that QEMU has made");
     }
-    return std::min(wakeup_time, gate_.continue_qemu(must_stop, now));
+    if (verdict != CommitVerdict::kWait) {
+      domain_.get_proxy().post_input(
+          [verdict, sequence = proxy.sequence](DiskOperationMachine& machine) {
+            if (verdict == CommitVerdict::kCommitted) {
+              machine.handle_commit(sequence);
+            } else {
+              machine.reveal_switch(sequence);
+            }
+          });
+    }
+    return description_deadline_;
   }
 
-  // The guest is paused once, so that the operator can overrule it with `virsh resume`.
-  MonotonicTime pause_until_committed(MonotonicTime now) {
-    const bool must_commit = has_uncommitted_disks_;
-    domain_.set_hold("devices", must_commit);
-    if (const std::optional<Status> result = suspension_.take_result(); result && *result) {
-      pause_time_ = MonotonicTime::max();
-    }
-    if (!must_commit) {
-      pause_time_.reset();
-      if (!suspension_.is_pending() && std::exchange(has_paused_, false)) {
-        domain_.request_resume();
-      }
-      return MonotonicTime::max();
-    }
-    pause_time_ = pause_time_.value_or(now + kCommitTimeout);
-    if (now >= *pause_time_) {
-      pause_time_ = now + kCallRetryInterval;
-      if (!suspension_.is_pending() && domain_.get_status().state == "running") {
-        has_paused_ = true;
-        suspension_.start(domain_.get_options(), [](const LibvirtDomain& domain) {
-          return check_call(virDomainSuspend(domain.get()), "pause the domain");
-        });
-      }
-    }
-    return *pause_time_;
+  MonotonicTime update_disk_view(MonotonicTime now) {
+    const DiskOperationStatus& proxy = domain_.get_operation_status();
+    const bool is_idle = proxy.phase == DiskOperationStatus::Phase::kIdle;
+    forgotten_time_ = reporter_.is_libvirt_outdated() && is_idle
+                          ? std::min(forgotten_time_, now + kForgottenSwitchTime)
+                          : MonotonicTime::max();
+    const bool is_forgotten = now >= forgotten_time_;
+    const bool is_confirmed = proxy.has_connected && is_idle && !reporter_.is_libvirt_outdated() &&
+                              reporter_.is_committed();
+    domain_.set_disk_view(is_forgotten   ? DiskView::kWrong
+                          : is_confirmed ? DiskView::kCorrect
+                                         : DiskView::kUnconfirmed);
+    domain_.set_problem("libvirt", is_forgotten
+                                       ? describe_forgotten_switch(domain_.get_status().live_xml,
+                                                                   reporter_.get_devices())
+                                       : "");
+    return is_forgotten ? MonotonicTime::max() : forgotten_time_;
   }
 
   MonotonicTime secure_disks(MonotonicTime now) {
@@ -167,16 +134,14 @@ class DeviceFollower : public SupervisorModule {
       secure_time_ =
           std::min(secure_time_, *result ? MonotonicTime::max() : now + kSecureRetryInterval);
     }
-    if (securing_.is_pending()) {
+    if (securing_.is_pending() || reporter_.is_libvirt_outdated() || domain_.is_held()) {
       return MonotonicTime::max();
     }
     if (now >= secure_time_) {
       secure_time_ = MonotonicTime::max();
       if (const std::string& live_xml = domain_.get_status().live_xml;
           has_foreign_disk_modes(live_xml)) {
-        securing_.start(domain_.get_options(), [live_xml](const LibvirtDomain& domain) {
-          return secure_running_disks(domain, live_xml);
-        });
+        securing_.start(std::bind_front(secure_running_disks, domain_.get_monitor(), live_xml));
       } else {
         domain_.set_problem("modes", "");
       }
@@ -185,23 +150,10 @@ class DeviceFollower : public SupervisorModule {
   }
 
   SupervisedDomain& domain_;
-  StatusGate gate_;
-  DiskVerifier verifier_{domain_};
-  SnapshotProbe snapshot_{domain_};
-  MarkerWriter markers_;
-  std::string committed_xml_;  // The VM's libvirt_xml, as far as its devices are concerned.
-  Observation observation_;
-  std::size_t live_xml_hash_ = 0;
-  std::string devices_;
-  std::uint64_t sequence_ = 0;
-  bool has_sent_devices_ = false;
-  bool is_committed_ = true;
-  bool has_uncommitted_disks_ = false;
-  bool has_paused_ = false;
-  MonotonicTime change_time_;
-  std::optional<MonotonicTime> pause_time_;
+  DeviceReporter reporter_;
+  MonotonicTime description_deadline_ = MonotonicTime::max();
+  MonotonicTime forgotten_time_ = MonotonicTime::max();
   MonotonicTime secure_time_ = MonotonicTime::max();
-  LibvirtCall suspension_;
   LibvirtCall securing_;
 };
 

@@ -4,8 +4,8 @@
 
 namespace qfence {
 
-// Reports each change of the domain's devices to the daemon, and pauses a guest whose new disks
-// the cluster has not stored in time: a failover would lose what it writes to them.
+// Keeps the VM's definition in line with the running domain's disks and interfaces, and tells the
+// proxy when the cluster has stored a switch. Sets SupervisedDomain::get_disk_view().
 std::unique_ptr<SupervisorModule> make_device_follower(SupervisedDomain& domain);
 
 }  // namespace qfence

@@ -7,7 +7,6 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -19,11 +18,6 @@ struct DomainStatus {
   std::string async_job;  // Such as "migration out", "backup" or "dump". Empty if there is none.
   std::string live_xml;   // The <domain> element.
   bool has_block_job = false;
-  bool has_ready_job = false;  // A block copy or active commit is ready to pivot, or is ending.
-  std::string new_job;         // The name of a block job that QEMU is about to start, or empty.
-  std::string new_job_base;    // The image that it will write, if it is a commit.
-  // By the path of a disk's source: the scratch file of its pull-mode backup.
-  std::map<std::string, std::string> scratch_files;
 
   bool operator==(const DomainStatus&) const = default;
 };

@@ -36,27 +36,23 @@ Status StatusWatch::start(const std::filesystem::path& path) {
   return {};
 }
 
-bool StatusWatch::take_change(const FileDescriptor& lease) {
+bool StatusWatch::take_change() {
   signalfd_siginfo signal{};
   std::ignore = ::read(signals_.get(), &signal, sizeof(signal));
   if (is_linked(file_)) {
-    return lease.is_open() && !is_linked(lease);
+    return false;
   }
   open_file();
   return true;
 }
 
-// Each event is examined at once: after the leased file is unlinked, no lease blocks the next
-// write.
 std::vector<int> StatusWatch::wait_for_change(std::vector<int> descriptors,
-                                              const FileDescriptor& lease, bool is_write_pending,
                                               MonotonicTime deadline) {
   descriptors.push_back(signals_.get());
   while (true) {
     std::vector<int> readable = wait_until_readable(descriptors, deadline);
     const bool has_signal = std::erase(readable, signals_.get()) != 0;
-    if ((has_signal && (take_change(lease) || is_write_pending)) || !readable.empty() ||
-        read_monotonic_time() >= deadline) {
+    if ((has_signal && take_change()) || !readable.empty() || read_monotonic_time() >= deadline) {
       return readable;
     }
   }

@@ -2,16 +2,20 @@
 
 #include <unistd.h>
 
+#include <climits>
+
 #include "base/os/files.h"
 #include "base/text.h"
 #include "formats/domain_xml/live_devices.h"
 #include "formats/domain_xml/writable_disks.h"
 #include "images/image_access.h"
+#include "libvirt/disks/top_image.h"
 
 namespace qfence {
 namespace {
 
 constexpr const char* kSwitchMarkerSuffix = ".qfence-switch";
+constexpr const char* kScratchRecordSuffix = ".qfence-scratch";
 
 }  // namespace
 
@@ -25,27 +29,22 @@ ImagePaths list_exclusive_images(const std::string& xml) {
   return images;
 }
 
-Status write_switch_markers(const ImagePaths& images, const std::string& devices) {
-  ImagePaths marked_images;
-  for (const std::string& image : images) {
-    const auto lookup = find_file_status(image);
-    QFENCE_RETURN_IF_ERROR(lookup);
-    if (const std::optional<struct stat>& status = *lookup; status && S_ISREG(status->st_mode)) {
-      QFENCE_RETURN_IF_ERROR(write_file_atomically(image + kSwitchMarkerSuffix, devices + "\n"));
-      marked_images.insert(image);
-    }
-  }
-  for (const WritableDisk& disk : list_writable_disks(devices, "", false)) {
-    if (!marked_images.contains(disk.identity)) {
-      return make_error(ErrorCode::kConflict, "disk {} is not an exclusive file", disk.identity);
-    }
-  }
-  return {};
+std::string read_scratch_record(const std::string& image) {
+  Result<std::string> text;
+  call_with_owner_fallback(image, [&] {
+    return (text = read_file(image + kScratchRecordSuffix, PATH_MAX)).has_value();
+  });
+  return text.value_or("");
 }
 
 void remove_switch_markers(const ImagePaths& images) {
   for (const std::string& image : images) {
     ::unlink((image + kSwitchMarkerSuffix).c_str());
+    if (!read_scratch_record(image).empty()) {
+      touch_top_images({image});
+      call_with_owner_fallback(
+          image, [&] { return ::unlink((image + kScratchRecordSuffix).c_str()) == 0; });
+    }
   }
 }
 

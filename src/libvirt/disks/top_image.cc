@@ -12,7 +12,6 @@
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
 #include "images/image_access.h"
-#include "libvirt/devices/scratch_record.h"
 #include "libvirt/disks/backing_chain.h"
 #include "libvirt/disks/image_locks.h"
 
@@ -41,16 +40,19 @@ Status check_mirror(pugi::xml_node disk) {
                         identify_source(disk.child("source")), identity));
 }
 
-Status check_overlays(pugi::xml_node disk, std::unordered_set<std::string> skipped_paths) {
+Status check_overlays(pugi::xml_node disk, std::vector<std::string> abandoned_images) {
   const std::string source = identify_source(disk.child("source"));
   if (!source.starts_with('/')) {
     return {};
   }
-  if (const std::filesystem::path scratch = read_scratch_record(source); !scratch.empty()) {
+  abandoned_images.push_back(read_scratch_record(source));
+  std::unordered_set<std::string> skipped_paths;
+  for (const std::filesystem::path image : abandoned_images) {
     const std::filesystem::path sibling =
-        std::filesystem::path(source).replace_filename(scratch.filename());
+        std::filesystem::path(source).replace_filename(image.filename());
     if (std::error_code error;
-        sibling == scratch || std::filesystem::equivalent(sibling, scratch, error)) {
+        sibling == image || (image.is_absolute() && std::filesystem::exists(sibling, error) &&
+                             std::filesystem::equivalent(sibling, image, error))) {
       skipped_paths.insert(sibling);
     }
   }
@@ -68,13 +70,14 @@ Status check_overlays(pugi::xml_node disk, std::unordered_set<std::string> skipp
 
 }  // namespace
 
-Status check_top_images(const std::string& stored_xml, Epoch epoch) {
+Status check_top_images(const std::string& stored_xml, Epoch epoch,
+                        const std::vector<std::string>& abandoned_images) {
   const std::string xml = remove_unready_mirrors(stored_xml, epoch);
   const pugi::xml_document document = parse_xml(xml);
   for (const pugi::xml_node disk : list_disks(document)) {
     if (is_writable(disk) && !disk.child("transient")) {
       QFENCE_RETURN_IF_ERROR(check_mirror(disk));
-      QFENCE_RETURN_IF_ERROR(check_overlays(disk, {}));
+      QFENCE_RETURN_IF_ERROR(check_overlays(disk, abandoned_images));
       QFENCE_RETURN_IF_ERROR(check_backing_stores(disk));
     }
   }

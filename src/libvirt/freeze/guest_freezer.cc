@@ -10,7 +10,6 @@
 #include "base/os/files.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "images/image_access.h"
-#include "libvirt/devices/qemu_disks.h"
 #include "libvirt/disks/image_locks.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/freeze/write_failures.h"
@@ -24,30 +23,46 @@ constexpr const char* kFreezeHold = "freeze";
 constexpr Duration kSuccessorPollInterval = 100ms;
 constexpr Duration kLockCheckInterval = 2s;
 
+// A frozen proxy withholds a snapshot's further commands, but QEMU continues to save the memory.
+bool can_snapshot_write(const DiskOperationStatus& proxy) {
+  return proxy.is_saving_memory || !proxy.has_connected;
+}
+
 // QEMU answers `stop` after its requests have ended and its caches are flushed. Neither its STOP
 // event nor libvirt's state "paused" waits for that.
-Status drain_domain_io(const LibvirtDomain& domain, const ExpiredFailures& expired_failures,
-                       const std::atomic<bool>& is_frozen) {
-  IoErrorListener listener(domain);
-  QFENCE_RETURN_IF_ERROR(execute_qmp(domain, "stop"));
+Status drain_domain_io(const SupervisedDomain& domain, const ExpiredFailures& expired_failures,
+                       bool has_snapshot_job, const std::atomic<bool>& is_frozen) {
+  const QmpFunction execute = domain.get_monitor();
+  const auto proxy_status = domain.get_proxy().get_status();
+  QFENCE_RETURN_IF_ERROR(execute("stop", {}));
   // On hung storage the answer follows the thaw, and each query would delay the resume.
   if (!is_frozen) {
     return make_error(ErrorCode::kConflict, "the freeze has ended");
   }
   for (const char* query : {"query-jobs", "query-block-exports"}) {
-    const Result<nlohmann::json> entries = execute_qmp(domain, query);
+    const Result<nlohmann::json> entries = execute(query, {});
     QFENCE_RETURN_IF_ERROR(entries);
-    if (!entries->empty()) {
+    if (std::ranges::any_of(*entries, [](const nlohmann::json& entry) {
+          return get_text(entry, "status") != "concluded";
+        })) {
       return make_error(ErrorCode::kConflict, "a block job or a backup is running");
     }
   }
-  return check_failed_writes(domain, expired_failures, listener);
+  const auto drained_status = domain.get_proxy().get_status();
+  if (has_snapshot_job && can_snapshot_write(*drained_status)) {
+    return make_error(ErrorCode::kConflict, "the job 'snapshot' is running");
+  }
+  return check_failed_writes(execute, expired_failures,
+                             !proxy_status->has_connected ||
+                                 drained_status->io_error_count != proxy_status->io_error_count);
 }
 
 // swtpm closes its state file, which flushes it, before it waits for the next command.
-Status check_tpm_idle(const LibvirtDriverOptions& options, const LibvirtDomain& domain,
-                      const TpmLocation& source) {
-  const Result<TpmEmulator> tpm = find_tpm_emulator(options, domain, source);
+Status check_tpm_idle(const LibvirtDriverOptions& options, const TpmLocation& source) {
+  const Result<TpmEmulator> tpm =
+      find_domain(options.uri, options.name).and_then([&](const LibvirtDomain& domain) {
+        return find_tpm_emulator(options, domain, source);
+      });
   QFENCE_RETURN_IF_ERROR(tpm);
   while (tpm->process.read_state() != 'S' && !tpm->process.has_exited()) {
     std::this_thread::sleep_for(5ms);
@@ -128,8 +143,11 @@ class GuestFreezer : public SupervisorModule {
           find_definition_freeze_hazard(status.live_xml, [this] { return has_shared_locks(); });
     }
     std::string hazard = definition_hazard_;
-    const bool has_job = status.has_block_job ||
-                         (!status.async_job.empty() && !status.async_job.starts_with("migration"));
+    const bool has_job =
+        status.has_block_job ||
+        (status.async_job == "snapshot"
+             ? can_snapshot_write(domain_.get_operation_status())
+             : !status.async_job.empty() && !status.async_job.starts_with("migration"));
     if ((has_job || write_failures_.may_refuse_io_drain(now)) && has_shared_locks()) {
       hazard = has_job ? "it has a block job or a backup on a file server"
                        : "a write to its file server has failed recently";
@@ -174,7 +192,9 @@ class GuestFreezer : public SupervisorModule {
       return;
     }
     is_io_drain_due_ = false;
-    if (!status.async_job.empty()) {
+    set_proxy_frozen(true);
+    const bool has_snapshot_job = status.async_job == "snapshot";
+    if (!status.async_job.empty() && !has_snapshot_job) {
       // A migration target has not activated its disks.
       finish_io_drain(domain_.has_run() ? make_error(ErrorCode::kConflict,
                                                      "the job '{}' is running", status.async_job)
@@ -183,15 +203,20 @@ class GuestFreezer : public SupervisorModule {
     }
     should_resume_ |= status.state == "running";
     is_pause_observed_ |= status.state == "running";
-    const LibvirtDriverOptions& options = domain_.get_options();
-    io_drain_.start(options, [this, &options, has_tpm = has_persistent_tpm(status.live_xml),
-                              tpm_source = find_tpm_source(status.live_xml),
-                              expired_failures = write_failures_.get_expired_failures(now)](
-                                 const LibvirtDomain& domain) {
-      return drain_domain_io(domain, expired_failures, is_frozen_).and_then([&] {
-        return has_tpm ? check_tpm_idle(options, domain, tpm_source) : Status();
+    io_drain_.start([this, has_snapshot_job, has_tpm = has_persistent_tpm(status.live_xml),
+                     tpm_source = find_tpm_source(status.live_xml),
+                     expired_failures = write_failures_.get_expired_failures(now)] {
+      return drain_domain_io(domain_, expired_failures, has_snapshot_job, is_frozen_).and_then([&] {
+        return has_tpm ? check_tpm_idle(domain_.get_options(), tpm_source) : Status();
       });
     });
+  }
+
+  void set_proxy_frozen(bool is_frozen) {
+    if (std::exchange(is_proxy_frozen_, is_frozen) != is_frozen) {
+      domain_.get_proxy().post_input(
+          [is_frozen](DiskOperationMachine& machine) { machine.set_frozen(is_frozen); });
+    }
   }
 
   // Without an answer the watchdog blocks the host's storage traffic. That would keep every guest's
@@ -210,6 +235,7 @@ class GuestFreezer : public SupervisorModule {
       return;
     }
     domain_.set_hold(kFreezeHold, false);
+    set_proxy_frozen(false);
     if (std::exchange(should_resume_, false)) {
       domain_.request_resume();
       is_clock_due_ =
@@ -261,6 +287,7 @@ class GuestFreezer : public SupervisorModule {
   SupervisedDomain& domain_;
   std::string sequence_;  // Of the latest `freeze`.
   std::atomic<bool> is_frozen_ = false;
+  bool is_proxy_frozen_ = false;
   bool is_io_drain_due_ = false;
   bool is_blocked_ = false;  // The watchdog no longer waits for the drain.
   bool has_shared_locks_ = false;

@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/devices/qemu_disks.h"
 
 namespace qfence {
 namespace {
@@ -21,8 +20,8 @@ bool can_fail_without_pause(const std::string& live_xml) {
   });
 }
 
-Result<FailureCounts> query_failure_counts(const LibvirtDomain& domain) {
-  return execute_qmp(domain, "query-blockstats").map([](const nlohmann::json& entries) {
+Result<FailureCounts> query_failure_counts(const QmpFunction& execute) {
+  return execute("query-blockstats", {}).map([](const nlohmann::json& entries) {
     FailureCounts counts;
     for (const nlohmann::json& entry : entries) {
       counts[entry.value("qdev", "")] +=
@@ -35,24 +34,23 @@ Result<FailureCounts> query_failure_counts(const LibvirtDomain& domain) {
 
 }  // namespace
 
-Status check_failed_writes(const LibvirtDomain& domain, const ExpiredFailures& expired,
-                           IoErrorListener& listener) {
+Status check_failed_writes(const QmpFunction& execute, const ExpiredFailures& expired,
+                           bool has_new_error) {
   const auto failure = make_error(ErrorCode::kConflict, "a write has failed");
-  const Result<nlohmann::json> disks = execute_qmp(domain, "query-block");
+  const Result<nlohmann::json> disks = execute("query-block", {});
   QFENCE_RETURN_IF_ERROR(disks);
   if (std::ranges::any_of(*disks, [](const nlohmann::json& disk) {
         return disk.value("io-status", "ok") != "ok";
       })) {
     // The run state shows a failure before `stop`. Only an event shows one during `stop`.
-    const Result<nlohmann::json> state = execute_qmp(domain, "query-status");
+    const Result<nlohmann::json> state = execute("query-status", {});
     QFENCE_RETURN_IF_ERROR(state);
-    if (!expired.includes_io_status || state->value("status", "") != "paused" ||
-        listener.may_have_error()) {
+    if (!expired.includes_io_status || state->value("status", "") != "paused" || has_new_error) {
       return failure;
     }
   }
   if (expired.counts) {
-    const Result<FailureCounts> counts = query_failure_counts(domain);
+    const Result<FailureCounts> counts = query_failure_counts(execute);
     QFENCE_RETURN_IF_ERROR(counts);
     if (!std::ranges::includes(*expired.counts, *counts)) {
       return failure;
@@ -96,9 +94,10 @@ MonotonicTime WriteFailureTracker::sample_counts(MonotonicTime now) {
   if (const DomainStatus& status = domain_.get_status();
       !sample_.is_pending() && !domain_.is_held() && status.state == "running" &&
       status.async_job.empty() && can_fail_without_pause(status.live_xml)) {
-    sample_.start(domain_.get_options(), [this](const LibvirtDomain& domain) {
-      return query_failure_counts(domain).map(
-          [this](const FailureCounts& counts) { sampled_counts_ = counts; });
+    sample_.start([this] {
+      return query_failure_counts(domain_.get_monitor()).map([this](const FailureCounts& counts) {
+        sampled_counts_ = counts;
+      });
     });
   }
   return *sample_time_;

@@ -6,7 +6,6 @@
 
 #include <map>
 
-#include "libvirt/freeze/io_error_listener.h"
 #include "libvirt/supervisor/supervised_domain.h"
 
 namespace qfence {
@@ -21,9 +20,10 @@ struct ExpiredFailures {
   std::optional<FailureCounts> counts;
 };
 
-// Fails if QEMU has a record that may be recent. `listener` must have existed since before `stop`.
-Status check_failed_writes(const LibvirtDomain& domain, const ExpiredFailures& expired,
-                           IoErrorListener& listener);
+// Fails if QEMU has a record that may be recent. has_new_error tells whether QEMU may have reported
+// an I/O error since before `stop`.
+Status check_failed_writes(const QmpFunction& execute, const ExpiredFailures& expired,
+                           bool has_new_error);
 
 // Dates a guest's failed writes.
 class WriteFailureTracker {

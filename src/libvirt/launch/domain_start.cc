@@ -190,9 +190,11 @@ Status destroy_leftover_domain(const LibvirtDriverOptions& options, const Libvir
 }
 
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
-                              const std::string& stored_xml, const std::string& xml) {
+                              QmpProxy& proxy, const std::string& stored_xml,
+                              const std::string& xml) {
   control.report_progress();
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  proxy.intercept_next_start();
   control.report_progress();
   enforce_disk_check(control, refresh_incomplete_pools(options, xml));
   enforce_disk_check(control, check_source_paths(xml));
@@ -203,7 +205,9 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   auto open_images = evict_predecessor_with_timeout(xml, options.owner.epoch);
   QFENCE_RETURN_IF_ERROR(open_images);
   await_image_verdict(control);
-  enforce_disk_check(control, check_top_images(stored_xml, options.owner.epoch));
+  const auto& abandoned = control.get_directives().abandoned_sources();
+  enforce_disk_check(control, check_top_images(stored_xml, options.owner.epoch,
+                                               {abandoned.begin(), abandoned.end()}));
   if (has_persistent_tpm(xml)) {
     const TpmLocation source = find_tpm_source(xml);
     QFENCE_RETURN_IF_ERROR(
@@ -245,7 +249,8 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   }
   Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml);
   QFENCE_RETURN_IF_ERROR(processes);
-  QFENCE_RETURN_IF_ERROR(secure_running_disks(*domain, *xml));
+  QFENCE_RETURN_IF_ERROR(
+      secure_running_disks(std::bind_front(execute_qmp, std::cref(*domain)), *xml));
   QFENCE_RETURN_IF_ERROR(remove_definition(*domain));
   const std::string marker =
       fmt::format("<instance epoch='{}' name='{}'/>", options.owner.epoch, options.name);
@@ -256,9 +261,11 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   return attach_processes(std::move(*processes), control);
 }
 
-Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                               QmpProxy& proxy) {
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
   await_image_verdict(control);
+  proxy.intercept_next_start();
   std::string address = options.standby_uri;
   for (const std::string& storage_address : options.owner.storage_addresses) {
     address += kMigrationAddressSeparator + storage_address;

@@ -8,6 +8,7 @@
 #include "libvirt/connection.h"
 #include "libvirt/launch/start_failure.h"
 #include "libvirt/options.h"
+#include "libvirt/proxy/qmp_proxy.h"
 #include "libvirt/supervisor/control_channel.h"
 
 namespace qfence {
@@ -23,14 +24,16 @@ Status destroy_leftover_domain(const LibvirtDriverOptions& options, const Libvir
 
 // Creates a paused transient domain from `xml`, the result of prepare_launch_xml(stored_xml).
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
-                              const std::string& stored_xml, const std::string& xml);
+                              QmpProxy& proxy, const std::string& stored_xml,
+                              const std::string& xml);
 
 // Takes over a running domain, and makes it transient. A refusal leaves the domain running.
 Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                              const std::string& launch_xml);
 
 // Reports "standby", and waits for the paused domain that the source's migration creates.
-Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control);
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                               QmpProxy& proxy);
 
 // Separates the libvirt URI and the storage addresses in a standby's migration address.
 constexpr char kMigrationAddressSeparator = '|';

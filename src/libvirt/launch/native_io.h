@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "libvirt/devices/qemu_disks.h"
+#include "libvirt/qmp_commands.h"
 
 namespace qfence {
 

@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/devices/qemu_disks.h"
 #include "libvirt/launch/native_io.h"
 
 namespace qfence {
@@ -40,25 +39,25 @@ bool can_write_outlive_thread(const std::string& path) {
   return false;
 }
 
-Status change_disk_modes(const LibvirtDomain& domain, pugi::xml_node disk) {
+Status change_disk_modes(const QmpFunction& execute, pugi::xml_node disk) {
   // With cache='unsafe' a reopening would not flush the pages that are already dirty.
   if (get_attribute(disk.child("driver"), "io") == "io_uring" ||
       get_attribute(disk.child("driver"), "cache") == "unsafe") {
     return make_error(ErrorCode::kConflict, "a running QEMU cannot leave that mode");
   }
   if (can_write_outlive_thread(get_source_path(disk.child("source")))) {
-    return enable_native_io(std::bind_front(execute_qmp, std::cref(domain)), disk);
+    return enable_native_io(execute, disk);
   }
   if (!has_direct_io(disk)) {
     QFENCE_RETURN_IF_ERROR(
-        execute_qmp(domain, "blockdev-reopen",
-                    {{"options", nlohmann::json::array({make_storage_node_options(disk)})}}));
+        execute("blockdev-reopen",
+                {{"options", nlohmann::json::array({make_storage_node_options(disk)})}}));
   }
   return {};
 }
 
-Status secure_disk(const LibvirtDomain& domain, pugi::xml_node disk) {
-  const Status status = change_disk_modes(domain, disk);
+Status secure_disk(const QmpFunction& execute, pugi::xml_node disk) {
+  const Status status = change_disk_modes(execute, disk);
   if (status) {
     return {};
   }
@@ -79,10 +78,10 @@ bool has_foreign_disk_modes(const std::string& live_xml) {
   return std::ranges::any_of(list_disks(document), has_foreign_modes);
 }
 
-Status secure_running_disks(const LibvirtDomain& domain, const std::string& live_xml) {
+Status secure_running_disks(const QmpFunction& execute, const std::string& live_xml) {
   const pugi::xml_document document = parse_xml(live_xml);
   for (const pugi::xml_node disk : list_disks(document)) {
-    QFENCE_RETURN_IF_ERROR(has_foreign_modes(disk) ? secure_disk(domain, disk) : Status());
+    QFENCE_RETURN_IF_ERROR(has_foreign_modes(disk) ? secure_disk(execute, disk) : Status());
   }
   return {};
 }

@@ -3,7 +3,7 @@
 #include <sstream>
 
 #include "base/os/clock.h"
-#include "libvirt/devices/qemu_disks.h"
+#include "libvirt/devices/snapshot_metadata.h"
 #include "libvirt/launch/domain_start.h"
 
 namespace qfence {
@@ -84,15 +84,16 @@ class MigrationSender : public SupervisorModule {
       arguments_.clear();
       is_cancelled_ = migration_.is_pending();
     }
-    compare_disks();
     collect_result(0s);
     continue_source();
+    const bool has_ended = unlock_disks();
     domain_.set_hold(kMigrationHold, false);
     const MonotonicTime begin_time = begin_when_ready(now);
     domain_.set_hold(kMigrationHold,
                      (is_sending_ && arguments_.empty()) || migration_.is_pending());
-    return std::min(
-        {begin_time, resolve_outcome(now), sample_progress(now), abort_unordered_migration(now)});
+    // The modules before this one then see the end of the migration.
+    return std::min({has_ended ? now : begin_time, resolve_outcome(now), sample_progress(now),
+                     abort_unordered_migration(now)});
   }
 
   void handle_exit() override {
@@ -100,7 +101,7 @@ class MigrationSender : public SupervisorModule {
     // The guest has not run since it was paused for the last step. A target that lacks a part of
     // its state cannot resume, so the VM then restarts.
     if (outcome_deadline_ && is_paused_by_migration()) {
-      report_completion();
+      exit_with_line("migrated");
     }
   }
 
@@ -115,10 +116,8 @@ class MigrationSender : public SupervisorModule {
       return MonotonicTime::max();
     }
     const DomainStatus& status = domain_.get_status();
-    // Another hold may stand for disks that the definition lacks.
-    const bool is_ready = !migration_.is_pending() && !domain_.is_held() &&
-                          !domain_.is_resuming() && !domain_.is_resume_due() &&
-                          status.async_job != "snapshot" &&
+    const bool is_ready = !domain_.is_migrating() && !domain_.is_held() && !domain_.is_resuming() &&
+                          !domain_.is_resume_due() && status.async_job != "snapshot" &&
                           domain_.get_disk_view() != DiskView::kUnconfirmed;
     if (!is_ready && now < order_time_ + kMigrationStallTimeout) {
       return order_time_ + kMigrationStallTimeout;
@@ -144,41 +143,36 @@ class MigrationSender : public SupervisorModule {
     owns_job_ = true;
     processed_bytes_ = 0;
     progress_time_ = now;
-    disk_signature_ = get_disk_signature(domain_.get_status().live_xml);
-    target_disks_ = DiskView::kUnconfirmed;
-    const LibvirtDriverOptions& options = domain_.get_options();
-    migration_.start(options, std::bind_front(migrate_domain, std::cref(options), arguments));
+    domain_.set_migrating(true);
+    // libvirt accepts any disks in the target's XML, so they must not change after it is read.
+    migration_.start(domain_.get_options(),
+                     [this, arguments, sequence = domain_.get_operation_status().sequence,
+                      metadata = domain_.get_control().get_directives().snapshot_metadata()](
+                         const LibvirtDomain& domain) -> Status {
+                       if (!domain_.get_proxy().lock_disks(sequence)) {
+                         return make_error(ErrorCode::kConflict,
+                                           "its disks changed as the migration began");
+                       }
+                       QFENCE_RETURN_IF_ERROR(remove_snapshot_metadata(domain, metadata));
+                       return migrate_domain(domain_.get_options(), arguments, domain);
+                     });
   }
 
-  // libvirt accepts any disks in the target's XML, and they can change between its reading and the
-  // start of libvirt's job. QEMU is stopped until this has seen the first status of that job.
-  void compare_disks() {
-    if (!migration_.is_pending() || target_disks_ != DiskView::kUnconfirmed) {
-      return;
+  // Returns whether it has. The job of a call that lost its connection outlives the call.
+  bool unlock_disks() {
+    if (!domain_.is_migrating() || migration_.is_pending() ||
+        domain_.get_status().async_job == "migration out") {
+      return false;
     }
-    const DomainStatus& status = domain_.get_status();
-    if (get_disk_signature(status.live_xml) != disk_signature_ ||
-        domain_.get_disk_view() != DiskView::kCorrect) {
-      target_disks_ = DiskView::kWrong;
-      if (!std::exchange(is_cancelled_, true)) {
-        ControlChannel::send_line(
-            "send_failed its disks changed, or libvirtd restarted, as the migration began");
-      }
-    } else if (status.async_job == "migration out") {
-      target_disks_ = DiskView::kCorrect;
-    }
-  }
-
-  [[noreturn]] void report_completion() const {
-    exit_with_line(target_disks_ == DiskView::kCorrect
-                       ? "migrated"
-                       : "error the migration's target may have opened obsolete disks");
+    domain_.set_migrating(false);
+    domain_.get_proxy().post_input(&DiskOperationMachine::unlock_disks);
+    return true;
   }
 
   void collect_result(Duration timeout) {
     const std::optional<Status> result = migration_.take_result(timeout);
     if (result && *result) {
-      report_completion();
+      exit_with_line("migrated");
     }
     if (!result || std::exchange(is_cancelled_, false)) {
       return;
@@ -279,8 +273,6 @@ class MigrationSender : public SupervisorModule {
   std::string target_epoch_;   // The third argument of the latest `send`.
   bool is_resume_ordered_ = false;
   bool owns_job_ = false;
-  std::string disk_signature_;  // From before the target's XML was read.
-  DiskView target_disks_ = DiskView::kUnconfirmed;
   std::optional<MonotonicTime> outcome_deadline_;  // Set while the outcome is unknown.
   MonotonicTime order_time_;
   virDomainJobInfo job_{};  // Belongs to sampling_ while that is pending.

@@ -5,7 +5,6 @@
 
 #include "base/boot_io.h"
 #include "base/os/clock.h"
-#include "libvirt/devices/qemu_disks.h"
 
 namespace qfence {
 namespace {
@@ -112,10 +111,7 @@ class BootThrottle : public SupervisorModule {
  private:
   // Runs on the thread of call_.
   Status take_sample(bool is_throttled, bool is_last) {
-    const Result<LibvirtDomain> handle =
-        find_domain(domain_.get_options().uri, domain_.get_options().name);
-    QFENCE_RETURN_IF_ERROR(handle);
-    const QmpFunction execute = std::bind_front(execute_qmp, std::cref(*handle));
+    const QmpFunction execute = domain_.get_monitor();
     const int released_rate = is_last || request_rate_ == 0 ? 0 : kReleasedRequestRate;
     if (const int rate = is_throttled ? kThrottledRequestRate : released_rate;
         rate != request_rate_) {

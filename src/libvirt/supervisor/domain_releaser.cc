@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "core/state/guests/guest_texts.h"
 #include "formats/domain_xml/device_history.h"
+#include "libvirt/proxy/libvirtd_restart.h"
 
 namespace qfence {
 namespace {
@@ -38,8 +39,9 @@ class DomainReleaser : public SupervisorModule {
     const SupervisorDirectives::ReleaseStep step = control.get_directives().release_step();
     // Nobody would resume a guest that qfence has paused.
     if (step == SupervisorDirectives::DETACH && !domain_.is_held() && !domain_.is_resume_due() &&
-        !domain_.is_resuming()) {
-      exit_with_line("released");
+        !domain_.is_resuming() &&
+        domain_.get_operation_status().phase == DiskOperationStatus::Phase::kIdle) {
+      return remove_proxy(now);
     }
     if (const std::optional<Status> result = call_.take_result()) {
       const std::string answer = *result ? kReleaseDefined : sanitize_text(result->error().message);
@@ -64,7 +66,27 @@ class DomainReleaser : public SupervisorModule {
   }
 
  private:
+  MonotonicTime remove_proxy(MonotonicTime now) {
+    if (!restart_) {
+      if (const Status status = domain_.get_proxy().restore_monitor(); !status) {
+        domain_.set_problem("release", status.error().message);
+        return now + kDefinitionRetryInterval;
+      }
+      restart_.emplace(domain_.get_options());
+    }
+    if (!domain_.get_proxy().is_in_use() && !restart_->is_in_progress()) {
+      exit_with_line("released");
+    }
+    const MonotonicTime restart_time = restart_->update(now);
+    const std::string& blocker = restart_->get_blocker();
+    domain_.set_problem("release", blocker.empty()
+                                       ? ""
+                                       : "its release waits for a restart of libvirtd: " + blocker);
+    return domain_.get_proxy().is_in_use() || restart_->is_in_progress() ? restart_time : now;
+  }
+
   SupervisedDomain& domain_;
+  std::optional<LibvirtdRestart> restart_;
   bool is_defining_ = false;
   MonotonicTime call_time_ = MonotonicTime::max();
   LibvirtCall call_;

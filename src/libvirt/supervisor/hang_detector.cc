@@ -40,9 +40,6 @@ MonotonicTime HangDetector::update(bool is_shutting_down, MonotonicTime now) {
   const bool has_outage = directives.has_lost_storage() || status.reason == "ioerror" ||
                           (io_drain_.is_pending() && now > io_drain_time_ + kHealthyIoDrainTime);
   outage_end_ = has_outage ? MonotonicTime::max() : std::min(outage_end_, now + kOutageGracePeriod);
-  if (domain_.take_long_stop()) {
-    outage_end_ = std::max(outage_end_, now + kOutageGracePeriod);
-  }
   const MonotonicTime action_time = watchdog_action_.update(timeout != 0s, now);
   const bool is_excused = now < outage_end_ || is_shutting_down || domain_.is_held() ||
                           domain_.is_resume_due() || domain_.is_resuming() ||
@@ -107,8 +104,8 @@ void HangDetector::restart_unless_io_hangs(bool is_due, MonotonicTime now) {
     domain_.request_resume();
   } else if (is_due && !io_drain_.is_pending()) {
     io_drain_time_ = now;
-    io_drain_.start(domain_.get_options(), [](const LibvirtDomain& domain) {
-      return run_monitor_command(domain, R"({"execute":"stop"})").map([](const std::string&) {});
+    io_drain_.start([execute = domain_.get_monitor()] {
+      return execute("stop", {}).map([](const nlohmann::json& /*reply*/) {});
     });
   }
 }

@@ -5,7 +5,6 @@
 
 #include "base/os/files.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/devices/qemu_disks.h"
 
 namespace qfence {
 namespace {
@@ -25,20 +24,19 @@ QueueCounts list_virtio_storage_devices(const std::string& live_xml) {
   return devices;
 }
 
-// For each command libvirtd rewrites the domain's status, and StatusGate stops QEMU meanwhile. So
-// this stores each device's count of queues in `devices`, and asks for it only once.
-BusyQueues query_busy_queues(const LibvirtDomain& domain, QueueCounts& devices) {
+// Stores each device's count of queues in `devices`, and so asks for it only once.
+BusyQueues query_busy_queues(const QmpFunction& execute, QueueCounts& devices) {
   BusyQueues queues;
   for (auto& [alias, queue_count] : devices) {
     const std::string path = fmt::format("/machine/peripheral/{}/virtio-backend", alias);
     if (!queue_count) {
-      if (const auto device = execute_qmp(domain, "x-query-virtio-status", {{"path", path}})) {
+      if (const auto device = execute("x-query-virtio-status", {{"path", path}})) {
         queue_count = device->value("num-vqs", 0);
       }
     }
     for (int index = 0; index < queue_count.value_or(0); ++index) {
       const auto status =
-          execute_qmp(domain, "x-query-virtio-queue-status", {{"path", path}, {"queue", index}});
+          execute("x-query-virtio-queue-status", {{"path", path}, {"queue", index}});
       if (!status) {
         break;
       }
@@ -80,7 +78,6 @@ MonotonicTime IoStallDetector::update(MonotonicTime now) {
       !sample_.is_pending() && std::exchange(live_xml_hash_, hash) != hash) {
     queue_counts_ = list_virtio_storage_devices(status.live_xml);
   }
-  // A query that QEMU cannot answer would occupy one of libvirtd's few workers.
   const char process_state = domain_.get_qemu().read_state();
   if (process_state == 'D') {
     compare_sample({{"main loop", hash_scheduler_counters(domain_.get_qemu())}});
@@ -88,37 +85,17 @@ MonotonicTime IoStallDetector::update(MonotonicTime now) {
              process_state == 'T' || domain_.is_held()) {
     compare_sample({});
   } else if (!sample_.is_pending()) {
-    sample_.start([this] { return query_sample(); });
+    sample_.start([this] {
+      sampled_queues_ = query_busy_queues(domain_.get_monitor(), queue_counts_);
+      return Status();
+    });
   }
   sample_time_ = get_next_sample_time(now);
   return *sample_time_;
 }
 
-// A new connection costs both sides more than the queries.
-Status IoStallDetector::query_sample() {
-  if (!handle_ || virDomainIsActive(handle_.get()) != 1) {
-    handle_.reset();
-    Result<LibvirtDomain> domain =
-        find_domain(domain_.get_options().uri, domain_.get_options().name);
-    QFENCE_RETURN_IF_ERROR(domain);
-    handle_ = std::move(*domain);
-  }
-  sampled_queues_ = query_busy_queues(handle_, queue_counts_);
-  return {};
-}
-
 MonotonicTime IoStallDetector::get_next_sample_time(MonotonicTime now) const {
-  if (!stalled_queues_.empty()) {
-    return now + kStalledQueueSampleInterval;
-  }
-  if (!busy_queues_.empty() || sample_.is_pending()) {
-    return now + kQueueSampleInterval;
-  }
-  // Each guest has its own phase, because a status write wakes the supervisors that have just
-  // sampled (StatusWatch), and a recovery starts its guests together.
-  const Duration phase(std::hash<std::string>()(domain_.get_options().name) %
-                       kQueueSampleInterval.count());
-  return now + kQueueSampleInterval - (now.time_since_epoch() + phase) % kQueueSampleInterval;
+  return now + (stalled_queues_.empty() ? kQueueSampleInterval : kStalledQueueSampleInterval);
 }
 
 void IoStallDetector::compare_sample(const BusyQueues& queues) {

@@ -28,7 +28,6 @@ class IoStallDetector {
 
  private:
   MonotonicTime get_next_sample_time(MonotonicTime now) const;
-  Status query_sample();
   void compare_sample(const BusyQueues& queues);
 
   const SupervisedDomain& domain_;
@@ -37,10 +36,9 @@ class IoStallDetector {
   bool is_stalled_ = false;
   std::optional<MonotonicTime> sample_time_;
   std::size_t live_xml_hash_ = 0;  // Of the XML that queue_counts_ describes.
-  // While sample_ is pending, it owns the values of queue_counts_, and the next two.
+  // While sample_ is pending, it owns the values of queue_counts_, and sampled_queues_.
   QueueCounts queue_counts_;
   BusyQueues sampled_queues_;
-  LibvirtDomain handle_;
   LibvirtCall sample_;
 };
 

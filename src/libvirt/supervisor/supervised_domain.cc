@@ -26,11 +26,23 @@ void exit_with_line(const std::string& line) {
 }
 
 SupervisedDomain::SupervisedDomain(const LibvirtDriverOptions& options, ControlChannel& control,
-                                   Process qemu, std::string stored_xml)
+                                   QmpProxy& proxy, Process qemu, std::string stored_xml)
     : options_(options),
       control_(control),
+      proxy_(proxy),
       qemu_(std::move(qemu)),
       stored_xml_(std::move(stored_xml)) {}
+
+QmpFunction SupervisedDomain::get_monitor() const {
+  return [this](const std::string& command, const nlohmann::json& arguments) {
+    if (proxy_.get_status()->has_connected) {
+      return proxy_.execute_command(command, arguments);
+    }
+    return find_domain(options_.uri, options_.name).and_then([&](const LibvirtDomain& domain) {
+      return execute_qmp(domain, command, arguments);
+    });
+  };
+}
 
 void SupervisedDomain::set_problem(const std::string& name, const std::string& text) {
   if (text.empty()) {
@@ -61,8 +73,9 @@ void SupervisedDomain::request_resume(bool should_report) {
 }
 
 void SupervisedDomain::reload_status() {
-  // libvirtd rewrites the same text for each monitor or agent command.
+  // libvirtd rewrites the same text for each command to the guest's agent.
   std::optional<std::string> text = read_status_text(options_.pid_directory, options_.name);
+  operation_status_ = proxy_.get_status();
   if (!text || *text == status_text_) {
     return;
   }
@@ -77,6 +90,10 @@ MonotonicTime SupervisedDomain::continue_resume(MonotonicTime now) {
     handle_resume_result(*result, now);
     return now;  // A module may wait for !is_resuming().
   }
+  if (!should_resume_ && !is_resuming() && !is_report_held_ &&
+      std::exchange(should_report_, false)) {
+    ControlChannel::send_line("running");
+  }
   if (is_held() || is_resuming()) {
     return MonotonicTime::max();
   }
@@ -90,9 +107,6 @@ MonotonicTime SupervisedDomain::continue_resume(MonotonicTime now) {
 void SupervisedDomain::handle_resume_result(const Status& result, MonotonicTime now) {
   if (result) {
     has_run_ = true;
-    if (!should_resume_ && std::exchange(should_report_, false)) {
-      ControlChannel::send_line("running");
-    }
     return;
   }
   first_failure_time_ = first_failure_time_.value_or(now);

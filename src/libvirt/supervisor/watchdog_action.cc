@@ -1,7 +1,6 @@
 #include "libvirt/supervisor/watchdog_action.h"
 
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/devices/qemu_disks.h"
 
 namespace qfence {
 namespace {
@@ -32,11 +31,11 @@ MonotonicTime WatchdogAction::update(bool has_guest_timeout, MonotonicTime now) 
       domain_.get_control().get_directives().release_step() == SupervisorDirectives::NONE;
   if (should_replace != is_replaced_ && !replacement_.is_pending() && domain_.has_run() &&
       !domain_.is_held()) {
-    replacement_.start(domain_.get_options(), [new_action = should_replace ? "pause" : action](
-                                                  const LibvirtDomain& domain) {
-      return execute_qmp(domain, "set-action", {{"watchdog", new_action}})
-          .map([](const nlohmann::json& /*reply*/) {});
-    });
+    replacement_.start(
+        [execute = domain_.get_monitor(), new_action = should_replace ? "pause" : action] {
+          return execute("set-action", {{"watchdog", new_action}})
+              .map([](const nlohmann::json& /*reply*/) {});
+        });
   }
   return MonotonicTime::max();
 }

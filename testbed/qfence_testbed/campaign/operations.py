@@ -25,7 +25,6 @@ class Operator:
         self._testbed = testbed
         self._load = load
         self._snapshot_indexes = itertools.count(1)
-        self._failed_snapshots: dict[str, str] = {}  # By VM, if its last snapshot failed.
 
     def draw_operation(self, generator: random.Random, kinds: Sequence[str]) -> Step:
         """An empty `kinds` permits every operation."""
@@ -53,21 +52,6 @@ class Operator:
 
         if testbed.options.has_datastores:
             wait_until(reattach_next_host, "every host has every datastore")
-
-    def cancel_interrupted_snapshots(self) -> None:
-        """Follows docs/backups.md for each VM that stopped during a snapshot, and is refused for
-        that. This fails the run, and lets its later rounds be checked. If the guest had written to
-        the removed overlay, the checker also finds a lost write."""
-        for name, vm in self._testbed.get_vms().items():
-            if name in self._failed_snapshots and "top image is uncertain" in (vm["reason"] or ""):
-                self._testbed.record_failure(
-                    f"{name} needed an operator after an interrupted disk-only snapshot")
-                self._testbed.hosts[0].run_script(
-                    f"rm -f /srv/vms/{name}.{self._failed_snapshots[name]} "
-                    f"/srv/vms/{name}*.qfence-switch")
-                self._testbed.run_qfence("vm", "expect-disk", name, "vda", "--cancel")
-                self._load.send_request(self._testbed.hosts[0], "enable", name)
-                del self._failed_snapshots[name]
 
     def _drain_until_rejoined(self, name: str) -> None:
         def get_incarnation() -> int:
@@ -104,10 +88,8 @@ class Operator:
             run_command("rbd", "--conf", CephStorage.CONFIG_PATH, "snap", "create",
                         f"vms/{name}@{snapshot}", timeout_s=_SCRIPT_TIMEOUT_S)
         else:
-            self._failed_snapshots[name] = snapshot
             self._run_on_owner(name, f"virsh snapshot-create-as {name} {snapshot} --disk-only "
                                      "--no-metadata --atomic")
-            self._failed_snapshots.pop(name, None)
 
     def _toggle_spare_disk(self, name: str) -> None:
         """A SCSI disk can be unplugged without the guest's cooperation."""

@@ -108,7 +108,6 @@ class _Campaign:
 
     def _repair_vms(self) -> bool:
         """Returns whether every VM is running."""
-        self._operator.cancel_interrupted_snapshots()
         vms = self._testbed.get_vms()
         return all(vms[name]["state"] == "running" for name in self._testbed.vm_names)
 

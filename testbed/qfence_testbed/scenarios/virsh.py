@@ -2,7 +2,6 @@
 
 from qfence_lab.errors import LabError
 
-from ..system import wait_until
 from ..testbed import Testbed
 from .runner import define_scenario
 
@@ -26,30 +25,20 @@ def _use_virsh(testbed: Testbed) -> None:
     testbed.run_qfence("import", "libvirt", "--wait")
     testbed.run_qfence("vm", "set", "vm1", "--max-restart", 0, "--max-relocate", 0)
 
+    # A commit of vda would write its records again, which the checker takes for a lost write.
     host.run_script("""
         mkdir -m 777 /srv/vms/backup
         truncate -s 1M /srv/vms/backup/extra
-        systemctl stop qfenced
         virsh attach-disk vm1 /srv/vms/backup/extra vdb --cache none --io native
-        status=$(cat /proc/$(cat /run/libvirt/qemu/vm1.pid)/status; virsh domstate vm1)
-        systemctl start qfenced
-        echo "$status" | grep -E '[(]stopped[)]|^paused'""")
-    wait_until(lambda: "backup/extra" in testbed.run_qfence("vm", "export"), "vdb is stored")
+        virsh snapshot-create-as vm1 --no-metadata --live --memspec /srv/vms/backup/memory \\
+            --diskspec vda,snapshot=no --diskspec vdb,file=/srv/vms/backup/top
+        virsh blockcommit vm1 vdb --active --pivot --wait""")
     testbed.wait_for_writes()
 
     with testbed.expect_failover(host):
         host.run_script("""
-            virsh suspend vm1
-            systemctl stop qfenced
-            virsh snapshot-create-as vm1 --disk-only --no-metadata --diskspec vda,snapshot=no \\
-                --diskspec vdb,file=/srv/vms/extra.snap""")
+            virsh snapshot-create-as vm1 --disk-only --no-metadata --diskspec vdb,snapshot=no \\
+                --diskspec vda,file=/srv/vms/vm1.snap""")
         testbed.cut_power([host])
-        wait_until(lambda: testbed.get_vms()["vm1"]["state"] == "error", "vm1's start is refused")
-        if ".qfence-switch" not in (reason := testbed.get_vms()["vm1"]["reason"]):
-            raise LabError(f"vm1 failed for another reason: {reason}")
-        path = testbed.work_directory / "vms.toml"
-        path.write_text(testbed.run_qfence("vm", "export").replace("backup/extra", "extra.raw"))
-        other_host.run_script("""
-            qemu-img convert -U -O raw /srv/vms/extra.snap /srv/vms/extra.raw
-            rm /srv/vms/*.qfence-switch""")
-        testbed.run_qfence("vm", "apply", path)
+    if "/srv/vms/vm1.snap" not in testbed.run_qfence("vm", "export"):
+        raise LabError("vm1 has restarted without its overlay")

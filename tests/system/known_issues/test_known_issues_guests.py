@@ -5,10 +5,9 @@ import signal
 import subprocess
 from contextlib import suppress
 
-from journal_guests import JournalGuest, make_nbd_source, serve_nbd_export
+from journal_guests import JournalGuest, serve_nbd_export
 from known_issue import check_promise, mark_known_issue, poll_condition
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
-from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
 from qfence_lab.processes import read_proc_file, send_signal
 from test_disk_aliases import create_link
@@ -18,22 +17,6 @@ from test_running_domain import get_stored_xml, run_hook, start_guest
 def poll_for_start(lab, previous_epoch):
     return poll_condition(lambda: (vm := lab.get_vms()["db"])["state"] == "running"
                           and vm["epoch"] > previous_epoch, 8)
-
-
-@mark_known_issue("the first requests of a block copy reach another VM's network disk")
-def test_block_copy_does_not_overwrite_the_network_disk_of_another_vm(start_guest_lab):
-    lab = start_guest_lab()
-    _, source = start_guest(lab)
-    path = source.with_name("unit")
-    path.write_bytes(content := b"d" * source.stat().st_size)
-    with serve_nbd_export(path) as (_, port):
-        disk = f"""<disk type='network'><driver type='raw'/>{make_nbd_source(port)}
-            <target dev='vda'/></disk>"""
-        add_vm(lab, "web", make_domain_xml("web", disk), initial_hosts=["r2"])
-        wait_for_state(lab, "web", "running")
-        with suppress(subprocess.CalledProcessError):
-            run_virsh(lab, "r1-h1", "blockcopy db vda --xml /dev/stdin --reuse-external", xml=disk)
-        check_promise(not poll_condition(lambda: path.read_bytes() != content, 5))
 
 
 @mark_known_issue("on an undeclared SAN, the hook admits a copy of a VM that its host has not seen")
@@ -46,17 +29,6 @@ def test_hook_refuses_a_copy_of_a_vm_that_was_added_while_its_daemon_was_down(st
         add_vm(lab, "db", guest.make_xml(port), initial_hosts=["r1"])
         wait_for_state(lab, "db", "running")
         check_promise(run_hook(lab, host, "copy", guest.make_xml(port)).returncode)
-
-
-@mark_known_issue("a VM whose guest ends while a block job is ready waits for an operator")
-def test_vm_restarts_after_its_guest_ends_in_a_block_copy(start_guest_lab):
-    lab = start_guest_lab()
-    _, path = start_guest(lab, max_restart=1, max_relocate=0)
-    run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", path.with_suffix(".copy"), "--wait")
-    wait_until(lambda: "db.copy" in get_stored_xml(lab))
-    epoch = lab.get_vms()["db"]["epoch"]
-    os.kill(*find_pids(lab, "db"), signal.SIGKILL)
-    check_promise(poll_for_start(lab, epoch))
 
 
 @mark_known_issue("`virsh snapshot-revert` fails and reboots the guest")

@@ -55,7 +55,7 @@ struct FollowedVm {
       : xml(format_domain(devices)), pending_xml(format_domain(pending_devices)) {}
 
   void report_devices(const std::string& live_devices) {
-    devices = extract_devices(format_domain(live_devices), false, devices);
+    devices = extract_devices(format_domain(live_devices), devices);
     pending_xml = follow_devices(pending_xml, xml, devices);
     xml = follow_devices(xml, xml, devices);
     EXPECT_EQ(follow_devices(xml, xml, devices), xml) << "the report would never be acknowledged";

@@ -150,14 +150,14 @@ TEST(LiveDevicesTest, InsertedMediumIsOptionalAndItsEjectionIsFollowed) {
   const std::string inserted = extract_devices(make_drive("<source file='/root/tools.iso'/>"));
   const std::string followed = follow_devices(empty, empty, inserted);
   EXPECT_THAT(followed, HasSubstr(R"(<source file="/root/tools.iso" startupPolicy="optional"/>)"));
-  EXPECT_THAT(follow_devices(followed, followed, extract_devices(empty, false, inserted)),
+  EXPECT_THAT(follow_devices(followed, followed, extract_devices(empty, inserted)),
               Not(HasSubstr("tools.iso")));
   const auto follow_in_upgrade = [](const std::string& xml, const std::string& devices) {
     return follow_devices(xml, xml, devices, DeviceRules::kFeatureVersion1);
   };
-  EXPECT_THAT(follow_in_upgrade(follow_in_upgrade(empty, inserted),
-                                extract_devices(empty, false, inserted)),
-              Not(HasSubstr("tools.iso")));
+  EXPECT_THAT(
+      follow_in_upgrade(follow_in_upgrade(empty, inserted), extract_devices(empty, inserted)),
+      Not(HasSubstr("tools.iso")));
   // The reports of a supervisor of version 0.5.0 have only the devices.
   const std::string old_followed =
       follow_devices(empty, empty, make_drive("<source file='/root/tools.iso'/>"));

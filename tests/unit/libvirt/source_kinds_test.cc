@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "formats/domain_xml/definition.h"
-#include "libvirt/devices/qemu_disks.h"
 
 namespace qfence {
 namespace {
@@ -53,12 +52,6 @@ TEST(SourceKindsTest, DataFileOfANetworkImageGetsNativeIo) {
       check_device_xml("<disk type='network'><driver io='threads'/><source protocol='rbd' "
                        "name='a'><dataStore><source file='/a'/></dataStore></source></disk>"),
       HasSubstr(R"(io="native")"));
-}
-
-TEST(SourceKindsTest, ThrottleFilterIsNoTopImage) {
-  EXPECT_EQ(find_top_index(nlohmann::json::parse(R"({"node-name": "libvirt-3-filter", "parent":
-      {"node-name": "libvirt-2-filter", "parent": {"node-name": "libvirt-1-storage"}}})")),
-            1U);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include "formats/domain_xml/live_devices.h"
 #include "formats/nbd/epoch_generation.h"
-#include "libvirt/devices/marker_writer.h"
 #include "libvirt/migration/incoming_migration.h"
 #include "unit/libvirt/image_fixture.h"
 
@@ -45,12 +44,13 @@ TEST_F(TopImageTest, OnlyAnAnnouncedImageMayBeMissing) {
   EXPECT_EQ(check_disk(base, "<mirror job='expected'>" + source + "</mirror>"), "");
 }
 
-TEST_F(TopImageTest, SourceIsCurrentUntilItsJobIsReady) {
+TEST_F(TopImageTest, SourceIsCurrentWhileAPivotWouldPauseTheGuest) {
   const std::string base = create_image("base");
+  // A supervisor of 0.6.0 does not mark a ready job.
   const auto make_devices = [&](const std::string& attributes) {
-    return extract_devices(mark_unready_mirrors(
-        make_xml(base, "<mirror job='copy' " + attributes + "><source file='/copy'/></mirror>"),
-        false, Epoch(3)));
+    const std::string xml =
+        make_xml(base, "<mirror job='copy' " + attributes + "><source file='/copy'/></mirror>");
+    return extract_devices(attributes.empty() ? mark_unready_mirrors(xml, Epoch(3)) : xml);
   };
   const std::string unready = follow_devices(make_xml(base), make_xml(base), make_devices(""));
   const std::string ready = follow_devices(unready, unready, make_devices("ready='yes'"));
@@ -63,24 +63,10 @@ TEST_F(TopImageTest, SourceIsCurrentUntilItsJobIsReady) {
                                 Epoch(4)))
       << "a pending definition with the incomplete copy";
 
-  ASSERT_TRUE(write_switch_markers({base}, make_devices("")));
+  std::ofstream(base + ".qfence-switch") << make_devices("");
   EXPECT_TRUE(check_top_images(make_xml(base), Epoch(4)));
-  ASSERT_TRUE(write_switch_markers({base}, make_devices("ready='yes'")));
+  std::ofstream(base + ".qfence-switch") << make_devices("ready='yes'");
   EXPECT_FALSE(check_top_images(unready, Epoch(4)));
-}
-
-TEST_F(TopImageTest, ConcludedJobMayHavePivoted) {
-  const std::string xml = make_xml(create_image("base"), "<mirror><source file='/copy'/></mirror>");
-  EXPECT_FALSE(check_top_images(mark_unready_mirrors(xml, false, Epoch(3)), Epoch(4)));
-}
-
-TEST_F(TopImageTest, SwitchAfterAnUnreadyMirrorMustBeRecorded) {
-  const std::string unready = mark_unready_mirrors(make_xml("/base"), true, Epoch(3));
-  MarkerWriter writer;
-  writer.handle_change(make_xml("/base"), unready, {});
-  writer.handle_commit();
-  writer.handle_change(unready, make_xml("/overlay"), {});
-  EXPECT_TRUE(writer.has_unrecorded_switch());
 }
 
 TEST_F(TopImageTest, ScratchFileIsNoOverlayUnderAnyPathOfItsDirectory) {
@@ -88,6 +74,7 @@ TEST_F(TopImageTest, ScratchFileIsNoOverlayUnderAnyPathOfItsDirectory) {
   create_image("pool/scratch", "base");
   std::filesystem::create_directory_symlink("pool", directory_ / "link");
   EXPECT_THAT(check_disk(base), testing::HasSubstr("newer overlay"));
+  EXPECT_TRUE(check_top_images(make_xml(base), {}, {directory_ / "link/scratch"}));
   std::ofstream(base + ".qfence-scratch") << create_image("other/scratch");
   EXPECT_THAT(check_disk(base), testing::HasSubstr("newer overlay"));
   std::ofstream(base + ".qfence-scratch") << (directory_ / "link/scratch").string();
@@ -103,7 +90,9 @@ TEST_F(TopImageTest, FailedLookupOfAMarkerIsNotItsAbsence) {
 TEST_F(TopImageTest, MarkerPermitsOnlyTheDisksThatItLists) {
   const std::string base = create_image("0/image");
   const std::string overlay = create_image("1/image", "../0/image");
-  ASSERT_TRUE(write_switch_markers({base, overlay}, make_xml(base)));
+  for (const std::string& image : {base, overlay}) {
+    std::ofstream(image + ".qfence-switch") << make_xml(base);
+  }
   EXPECT_EQ(check_disk(base), "");
   EXPECT_THAT(check_disk(overlay), testing::HasSubstr("uncertain"));
 }

@@ -23,7 +23,9 @@ constexpr std::uint32_t kMaxMigrationAttempts = 2;
 cluster_pb::GuestStatus& get_mutable_guest_status(Vm& vm) {
   cluster_pb::GuestStatus& status = vm.guest_status.get_mutable();
   if (status.epoch() != vm.epoch.get_value()) {
+    std::string snapshot_metadata = status.snapshot_metadata();
     status.Clear();
+    status.set_snapshot_metadata(std::move(snapshot_metadata));
     status.set_epoch(vm.epoch.get_value());
   }
   return status;
@@ -86,6 +88,10 @@ const cluster_pb::GuestStatus& get_guest_status(const Vm& vm) {
   return vm.host.is_set() && vm.guest_status->epoch() == vm.epoch.get_value()
              ? *vm.guest_status
              : cluster_pb::GuestStatus::default_instance();
+}
+
+const std::string& get_snapshot_metadata(const Vm& vm) {
+  return vm.guest_status->snapshot_metadata();
 }
 
 bool has_failed_to_migrate(const Vm& vm) {
@@ -227,6 +233,8 @@ bool is_guest_report_needed(const ClusterState& state, const cluster_pb::ReportG
   }
   const std::string& xml = vm->spec->libvirt_xml();
   return (report.has_escaped() && vm->is_enabled) ||
+         (report.has_snapshot_metadata() &&
+          report.snapshot_metadata() != get_snapshot_metadata(*vm)) ||
          (!report.devices().empty() &&
           follow_devices(xml, xml, report.devices(), get_device_rules(state)) != xml) ||
          report.condition().SerializeAsString() !=
@@ -273,6 +281,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& co
     *status.mutable_condition() = command.condition();
     status.set_was_boot_throttled(status.was_boot_throttled() ||
                                   command.condition().is_boot_throttled());
+    if (command.has_snapshot_metadata()) {
+      status.set_snapshot_metadata(command.snapshot_metadata());
+    }
     if (command.has_device_report_count()) {
       status.set_device_report_count(command.device_report_count() + 1);
     }

@@ -9,6 +9,8 @@ namespace qfence {
 
 // Returns the default value if nothing is known about the VM's current instance.
 const cluster_pb::GuestStatus& get_guest_status(const Vm& vm);
+// Unlike the rest of that status, it outlasts the instance that has reported it.
+const std::string& get_snapshot_metadata(const Vm& vm);
 
 // Whether the planner has given up the VM's live migration, and leaves it running where it is.
 bool has_failed_to_migrate(const Vm& vm);

@@ -1,0 +1,69 @@
+# A QMP proxy in the supervisor
+
+## Problem
+
+0.6.0 [inferred](following-the-domain.md) disk switches from libvirtd's status file, and stopped QEMU with SIGSTOP around each write of it. It learnt that something
+happened, but not what, and could not intercept a pivot. So a failure in a snapshot, or while a job was ready, left the top image "uncertain" and the VM waiting for an operator,
+and a copy onto another VM's network disk could only be ended by killing the guest, after its first requests. A review had tried a proxy on an idle guest, inserted by a restart of libvirtd.
+
+## Insertion at a launch
+
+| option | result |
+|---|---|
+| An `<emulator>` wrapper | Rejected on paper: AppArmor permits only known emulators, libvirtd probes each new one for seconds, and the path would enter the migrated XML. The tests use one for their tap. |
+| libvirt's `start` hook | Rejected on paper: hooks are read only from /etc, so neither the lab nor a build without the package would have a proxy, and each launch would start one more program. |
+| `chardev-change` or `add_client` after the launch | Rejected on paper: the monitor's character device supports no hot swap, and accepts a client only while it has none. |
+| Copying both ends with `pidfd_getfd` | Rejected on paper: nothing but `ptrace` makes QEMU or libvirtd close the original. |
+| Racing libvirtd's `connect()` with inotify | Rejected on paper: loses under load. |
+| **One file lease on the first status write** | Chosen. That write lies between the `bind()` and the `connect()`. It worked at once on libvirt 9.0 and 11.3, for a launch and for a migration's target. |
+
+The lease still relies on an order inside libvirt, but only for liveness: the supervisor sees whether libvirtd has connected to it, and otherwise takes the adoption's path.
+
+An adoption and a release need a restart of libvirtd, because it reconnects at no other time, and kills a QEMU whose monitor closes. A relay that outlives the release
+would stay in the watchdog's cgroup, and kill the guest with it. Refusing snapshots of adopted guests would break their backups, and keeping the old follower for them would delete nothing.
+A host-wide lock and a minimum uptime of 2.5 s keep 40 adoptions below systemd's limit of five starts in 10 s.
+
+## What is committed
+
+The design had `SwitchImage`, `AttachDisk` and `DetachDisk` commands, built from QMP. But QMP has no secret's UUID, target name or serial number, and a second channel could overtake the device reports.
+So the only commit is still the numbered device report. It is libvirt's XML with the chains that QEMU reports, which treats snapshots, pivots, intermediate commits and pulls alike.
+
+The first plan released libvirtd's reply at once, and kept only the guest paused. That loses no write, but `blockcommit --pivot --delete` would then delete the committed overlay
+before the commit, and the VM could not start. So replies and events wait for the commit too, and so does `blockdev-del`.
+
+Every write and switch makes its own claim, without a cache. A snapshot therefore takes three round trips before its pause, and one in it. The claim before a pivot is empty;
+without it, a restart of `qfenced` during a long copy would pause the guest at the pivot.
+
+`blockdev-add` of a raw image claims nothing: opening it writes nothing, and only the later `device_add` shows that it is shareable.
+
+## Pauses
+
+If libvirtd saw the proxy's `STOP`, `virsh suspend` would send no `stop`, and the proxy's `cont` would undo it. So both events are hidden, and the `STOP` is delivered late when another cause joins the pause.
+The replay of transcripts found one bug here: a restarted libvirtd whose `query-status` followed the proxy's `stop`, but preceded its event, believed for ever that the guest was paused.
+
+A paused guest's virtual clock stands still, unlike that of a QEMU under SIGSTOP. So a wait for the cluster no longer expires a guest's watchdog device.
+
+The freezer, the stall detector and the others now use the proxy's connection. A freeze therefore drains a guest whose libvirtd hangs, or waits in a snapshot; before, the first blocked the host's storage traffic, and the second killed a guest on NFS.
+There is only one connection to QEMU, so the drain does cross the proxy's thread. A second monitor would be absent from adopted guests. If that thread hangs, the watchdog blocks the guest, as for any hung supervisor.
+
+## The launch
+
+The relay alone made a launch 11% slower, because 400 serial `qom-get` commands cross it. QEMU reads its monitor one byte at a time, so those commands were also most of its own start.
+
+| option | result |
+|---|---|
+| Remove a capability, so that libvirt reads CPUID words | [Rejected earlier](idle-supervisors.md): it is another check. |
+| Shorter commands, or pipelining | Not built: at most a fifth of the bytes, and libvirtd's share stays. |
+| Answer all of them from a cache | Not built: a stale "true" could pass a guest that lacks a required feature. |
+| **Omit the false properties from `qom-list`** | Chosen. libvirt ignores false ones, so it asks only for the rest, and QEMU answers those. A stale entry can only refuse a start. |
+
+The key is QEMU's program, its CPU options, and this QEMU's own `feature-words` and `unavailable-features`. One realistic guest of bench/ceph_rack on a file, software emulation, `qemu64`,
+15 launches of each in alternation, at a load average of 57 on 32 cores. The live `<cpu>` was the same in all 45.
+
+| | enable to `running`, median (range), ms | CPU ms: libvirtd | QEMU without vCPUs | supervisor | sum |
+|---|---|---|---|---|---|
+| No proxy | 820 (652 to 1,269) | 72 | 433 | 35 | 540 |
+| Proxy, first launch of that CPU on the host | 914 (784 to 1,733) | 76 | 451 | 72 | 599 |
+| Proxy, later launches | **511 (397 to 654)** | 41 | 167 | 46 | **253** |
+
+A modern CPU model has about three times as many true properties as `qemu64`, so it will gain less. KVM was not available.

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+qfence_add_library(guest qfence_domain_xml nlohmann_json::nlohmann_json)
