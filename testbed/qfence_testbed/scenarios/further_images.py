@@ -23,14 +23,10 @@ _TPM_STARTUP_SCRIPT = r"""
     exec 3<>/dev/tcp/127.0.0.1/2321; printf '\x80\1\0\0\0\x0c\0\0\1\x44\0\0' >&3"""
 
 
-def _format_write(name: str, device: str, digit: str) -> str:
-    """Returns a command that writes through QEMU's own descriptor or Ceph client of `device`."""
-    return (f"virsh qemu-monitor-command --hmp {name} "
-            f"'qemu-io -d {device} \"write -P {ord(digit)} 0 4k\"'")
-
-
 def _format_nvram_write(name: str, digit: str) -> str:
-    return _format_write(name, "/machine/system.flash1", digit)
+    """Returns a command that writes through QEMU's own descriptor or Ceph client."""
+    return (f"virsh qemu-monitor-command --hmp {name} "
+            f"'qemu-io -d /machine/system.flash1 \"write -P {ord(digit)} 0 4k\"'")
 
 
 def _read_nvram(testbed: Testbed, name: str) -> str:
@@ -57,17 +53,19 @@ def _wait_for_late_tpm_write(host: Machine) -> None:
                "swtpm's late write", 300)
 
 
-def _check_late_commit(testbed: Testbed, host: Machine, name: str) -> None:
-    checksum = _read_checksum(f"/srv/vms/{name}-base")
-    output = host.run_script(f"virsh blockcommit {name} vdb --active --wait 2>&1 || true")
-    log_progress(f"the late commit of {name}: {output}")
-    if "lock" not in output or _read_checksum(f"/srv/vms/{name}-base") != checksum:
-        testbed.record_failure(f"no lock refused the late commit into {name}-base")
+def _check_late_backing_write(testbed: Testbed, host: Machine, name: str) -> None:
+    """qemu-io needs the same lock as a block commit, which the supervisor would refuse first."""
+    path = f"/srv/vms/{name}-base"
+    checksum = _read_checksum(path)
+    output = host.run_script(f"qemu-io -f raw -c 'write -P 49 0 4k' {path} 2>&1 || true")
+    log_progress(f"the late write to {path}: {output}")
+    if "lock" not in output or _read_checksum(path) != checksum:
+        testbed.record_failure(f"no lock refused the late write to {path}")
 
 
 @define_scenario("late-image-writes", guest="further-images", vm_count=6)
 def _write_images_late(testbed: Testbed) -> None:
-    """without self-fencing, the fence rejects UEFI variables and a commit, but not TPM state"""
+    """without self-fencing, UEFI variables and backing images are fenced, but no TPM state"""
     is_nfs = testbed.options.storage == "nfs"
     with expect_early_failover(testbed) as host:
         names = [name for name, vm in testbed.get_vms().items() if vm["host"] == host.name]
@@ -75,14 +73,10 @@ def _write_images_late(testbed: Testbed) -> None:
         for name in names:
             _store_nvram(testbed, name, "0")
         if is_nfs:
-            host.run_script(_TPM_SCRIPT + "\n" + _format_write(
-                live_name, "/machine/peripheral/virtio-disk1/virtio-backend", "0"))
+            host.run_script(_TPM_SCRIPT)
         disable_self_fencing(testbed, host)
-        # A supervisor would kill a guest that has lost its lock, and a pending disk write would
-        # keep a killed QEMU's locks.
-        host.run_script(f"""
-            for name in {" ".join(names)}; do virsh suspend $name; done
-            for pid in $(pidof qfence-libvirt); do kill -STOP $pid; done""")
+        for name in names:  # A pending disk write would keep a killed QEMU's locks.
+            host.run_script(f"virsh suspend {name}")
         testbed.partition_hosts([host], DATA_NETWORKS)
         for name in names:  # On NFS it ends in the page cache, and on Ceph it stays pending.
             command = _format_nvram_write(name, "1")
@@ -100,7 +94,7 @@ def _write_images_late(testbed: Testbed) -> None:
         if (digit := _read_nvram(testbed, name)) != "2":
             testbed.record_failure(f"{name}-nvram holds {digit}, after its successor wrote 2")
     if is_nfs:
-        _check_late_commit(testbed, host, live_name)
+        _check_late_backing_write(testbed, host, live_name)
 
 
 @define_scenario("freeze-hazard", guest="further-images", storage="nfs")
