@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/log/background_tasks.h"
 #include "core/log/entry_codec.h"
 #include "core/log/feature_gate.h"
 #include "core/log/work_estimate.h"
