@@ -49,15 +49,16 @@ Three emulated hosts with two paths each, default settings and no AppArmor, at a
 
 | Fault | Start issued |
 |---|---|
-| Power loss: slots on the datastore's unit, with mutual CHAP; on another unit | 11.7; 11.9 |
+| Power loss: slots on the datastore's unit, with mutual CHAP; on another unit; shared by three datastores, with AppArmor | 11.7; 11.9; 11.9 |
+| Self-fencing disabled, and only the cluster links cut; the old guest's last write was at 11.0 | 12.0 |
 | Every network cut: one guest; four busy ones. The host returned, and joined without a reset. | 11.8; 12.7 |
 | The same with a session that nobody committed; without the host's CHAP secret | 21.0; 21.5 |
 | Power loss, while the target holds a write until 28.2 s | 28.5 |
 
 So the slot alone gains 29 s, and the reinstatement another 9 s.
 
-Twelve busy guests survived total silence of one host for 6 and 9 s, and of all for 90 s. None drained, the filter blocked each, and no host was reset. They wrote again 2.5 to 3.6 s after the short stalls, and 4.4 to 10.9 s after the long one.
-A host is on the short lease again only once its kernel's sessions have reconnected: 3 to 4 s after a short stall in three runs, and 6 to 10 s after the long one. The fourth took **9 s**, which misses the tolerance of 5 s: 4 s until the datastore answered, and 5 s that were not traced, in which the writer is started again. Without the cluster network for 30 s, each host won its slot, and no guest paused.
+Twelve busy guests survived total silence of one host for 6, 9 and 10 s, that of all for 90 s, and the loss of only the storage for 90 to 100 s. In the runs of 6, 9 and 90 s none drained, the filter blocked each, and no host was reset. They wrote again 2.5 to 3.6 s after the short stalls, and 4.4 to 10.9 s after the long one.
+A host is on the short lease again only once its kernel's sessions have reconnected: 3 to 4 s after a short stall in four runs, and 6 to 10 s after the long one. A fifth took **9 s**, which misses the tolerance of 5 s: 4 s until the datastore answered, and 5 s that were not traced, in which the writer is started again. Without the cluster network for 30 s, each host won its slot, and no guest paused.
 
 Without qfence, with one write held in the target (`iscsi-late-writes`):
 
