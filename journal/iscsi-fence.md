@@ -83,6 +83,7 @@ A host that is revoked with unsent NFS writes is still reset.
 
 ## What is open
 
+- **`fence-without-answer` missed P3 once**, at a load average of about 90. Its start was issued 9 s after the storage returned; the first emulated launch timed out, and the second took 79 s. Without a fault, a launch there took 44 s, and 21 s through `virsh`. Each probe now reads its paths' attributes from sysfs, and that cost was not measured.
 - No array, IPv6 portal, bound interface, 4 KiB logical block or real LVM was run, and no rack: LIO serializes the logins of a portal group.
 - On LIO, the testbed cannot show that the writer's registration is needed.
 - A VM that is defined later, and names the slot volume through another link, is not refused. qfence stops writing once the guest has overwritten the label.
