@@ -27,6 +27,7 @@ import pytest
 
 from direct_cluster import open_direct_cluster
 from known_issue import ViolationError
+from monitor_tap import create_tap_directory
 from qfence_lab.console import Console
 from qfence_lab.libvirt_service import CRASH_MESSAGE
 from qfence_lab.limits import count_cores
@@ -137,3 +138,10 @@ def direct_cluster(tmp_path):
     """A DirectCluster that is not yet initialized."""
     with open_direct_cluster(tmp_path / "cluster") as cluster:
         yield cluster
+
+
+@pytest.fixture
+def tap_directory():
+    """The directory for MonitorTap objects."""
+    with create_tap_directory() as directory:
+        yield directory

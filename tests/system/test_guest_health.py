@@ -15,6 +15,7 @@ import pytest
 from journal_guests import JournalGuest, serve_nbd_export
 from known_issue import mark_slow
 from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
+from monitor_tap import MonitorTap
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
@@ -116,16 +117,21 @@ def test_guest_whose_agent_never_answered_is_not_restarted(lab):
     assert "guest_timeout_ms" in lab.run_cli("vm", "set", "db", "--guest-timeout-ms", 30).stderr
 
 
-def test_second_watchdog_expiry_waits_for_the_restart_interval(lab):
-    epoch = start_guest(lab, "<watchdog model='ib700'/>", guest_timeout_ms=GUEST_TIMEOUT_S * 1000)
-    # libvirt taints the domain for the monitor command that sets the watchdog's action.
-    wait_until(lambda: "monitor" in run_virsh(lab, "r1-h1", "dominfo", "db"))
+def expire_watchdog(lab, tap):
+    wait_until(lambda: ("reply", "set-action") in tap.messages)
     run_monitor_command(lab, "o /b 0x443 15")  # Arms the device with a timeout of 0 s.
+
+
+def test_second_watchdog_expiry_waits_for_the_restart_interval(lab, tap_directory):
+    first_tap = MonitorTap(tap_directory, "db")
+    epoch = start_guest(lab, "<watchdog model='ib700'/>" + first_tap.emulator_xml,
+                        guest_timeout_ms=GUEST_TIMEOUT_S * 1000)
+    second_tap = MonitorTap(tap_directory, "db")
+    expire_watchdog(lab, first_tap)
     vm = wait_for_restart(lab, epoch)
     assert "its watchdog device expired" in lab.run_cli("vm", "explain", "db").stdout
     assert not lab.run_cli("vm", "set", "db", "--guest-restart-interval-ms", 3600000).returncode
-    wait_until(lambda: "monitor" in run_virsh(lab, "r1-h1", "dominfo", "db"))
-    run_monitor_command(lab, "o /b 0x443 15")
+    expire_watchdog(lab, second_tap)
     assert wait_for_guest_state(lab, "unresponsive")["epoch"] == vm["epoch"]
     assert not lab.run_cli("vm", "set", "db", "--guest-restart-interval-ms", 1).returncode
     wait_for_restart(lab, vm["epoch"])
@@ -156,8 +162,6 @@ def test_shows_guest_whose_write_hangs_until_it_completes(lab):
     with serve_nbd_export(guest.image) as (server, port):
         add_vm(lab, "db", guest.make_xml(port), initial_hosts=["r1"])
         epoch = wait_for_state(lab, "db", "running")["epoch"]
-        # The first sample taints the domain, and opens a connection that the supervisor keeps.
-        wait_until(lambda: "monitor" in run_virsh(lab, "r1-h1", "dominfo", "db"))
         os.kill(lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"]), signal.SIGKILL)
         guest.wait_for_writes()
         server.send_signal(signal.SIGSTOP)

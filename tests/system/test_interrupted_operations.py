@@ -15,7 +15,7 @@ from ceph_cluster import POOL, start_ceph_cluster
 from journal_guests import IMAGE_BYTES, JournalGuest
 from known_issue import poll_condition
 from libvirt_guests import add_vm, find_pids, run_virsh, wait_for_state
-from monitor_tap import MonitorTap, create_tap_directory
+from monitor_tap import MonitorTap
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
@@ -104,12 +104,6 @@ class CephGuest(FileGuest):
         else:
             path.write_bytes(bytes(IMAGE_BYTES))
         self.ceph.import_image(f"{self.name}-new", path)
-
-
-@pytest.fixture
-def tap_directory():
-    with create_tap_directory() as directory:
-        yield directory
 
 
 @pytest.fixture

@@ -7,9 +7,10 @@ from contextlib import suppress
 
 from journal_guests import JournalGuest, serve_nbd_export
 from known_issue import check_promise, mark_known_issue, poll_condition
-from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
+from libvirt_guests import (add_vm, create_file_guest, find_pids, find_supervisor_pid, run_virsh,
+                            wait_for_state)
 from qfence_lab.live import wait_until
-from qfence_lab.processes import read_proc_file, send_signal
+from qfence_lab.processes import send_signal
 from test_disk_aliases import create_link
 from test_running_domain import get_stored_xml, run_hook, start_guest
 
@@ -17,6 +18,18 @@ from test_running_domain import get_stored_xml, run_hook, start_guest
 def poll_for_start(lab, previous_epoch):
     return poll_condition(lambda: (vm := lab.get_vms()["db"])["state"] == "running"
                           and vm["epoch"] > previous_epoch, 8)
+
+
+@mark_known_issue("a block job misses a VM that has never started and names its target by a link")
+def test_block_copy_does_not_overwrite_the_linked_disk_of_a_new_vm(start_guest_lab):
+    lab = start_guest_lab()
+    start_guest(lab)
+    xml, path = create_file_guest(lab, "web")
+    add_vm(lab, "web", xml.replace(str(path), str(create_link(path))), enabled=False)
+    path.write_bytes(content := b"d" * path.stat().st_size)
+    with suppress(subprocess.CalledProcessError):
+        run_virsh(lab, "r1-h1", f"blockcopy db vda {path} --reuse-external --format raw --wait")
+    check_promise(path.read_bytes() == content)
 
 
 @mark_known_issue("on an undeclared SAN, the hook admits a copy of a VM that its host has not seen")
@@ -46,13 +59,12 @@ def test_revert_to_an_internal_snapshot_keeps_the_guest(start_guest_lab):
     check_promise(not poll_condition(lambda: lab.get_vms()["db"]["epoch"] != vm["epoch"], 6))
 
 
-@mark_known_issue("virsh commands for the domain of a hung supervisor hang for 45 s")
+@mark_known_issue("virsh commands that ask the QEMU of a hung supervisor hang")
 def test_virsh_answers_while_the_supervisor_hangs(start_guest_lab):
     lab = start_guest_lab()
     start_guest(lab)
     host = lab.hosts["r1-h1"]
-    (pid,) = (pid for pid in host.watchdog.list_children()
-              if "qfence-libvirt" in read_proc_file(pid, "cmdline"))
+    pid = find_supervisor_pid(lab, "r1-h1")
     os.kill(pid, signal.SIGSTOP)
     with subprocess.Popen(["virsh", "-c", lab.cluster.hypervisor.get_uri(host),
                            "suspend", "db"]) as virsh:
