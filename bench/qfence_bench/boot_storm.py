@@ -92,10 +92,11 @@ def _use_release(release_directory: Path) -> Iterator[None]:
     """Selects the programs of a release, but keeps the stand-in VM and the storage."""
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o755)
-        shutil.copytree(release_directory, directory, dirs_exist_ok=True)
+        shutil.copytree(release_directory, f"{directory}/bin")
+        os.symlink(get_program_path("../lib"), f"{directory}/lib")
         for name in ("qfence-simvm", "qfence-blockd"):
-            shutil.copy(get_program_path(name), directory)
-        with patch.dict(os.environ, QFENCE_BIN_DIRECTORY=directory):
+            shutil.copy(get_program_path(name), f"{directory}/bin")
+        with patch.dict(os.environ, QFENCE_BIN_DIRECTORY=f"{directory}/bin"):
             yield
 
 
