@@ -15,15 +15,18 @@ def main() -> None:
     parser.add_argument("boot_sector", type=Path)
     parser.add_argument("image_count", type=int)
     options = parser.parse_args()
+    content = options.boot_sector.read_bytes()
+    # The data of a replaying guest would fit in one object, but a real disk loads every OSD.
+    striping = {"stripe_unit": 65536, "stripe_count": 16} if len(content) > 512 else {}
     with (rados.Rados(conffile="", conf={"rbd_blocklist_on_break_lock": "false"}) as client,
           client.open_ioctx(POOL) as pool, ThreadPoolExecutor(32) as executor):
         existing_names = set(rbd.RBD().list(pool))
 
         def reset_image(name: str) -> None:
             if name not in existing_names:
-                rbd.RBD().create(pool, name, 1 << 30)
+                rbd.RBD().create(pool, name, 1 << 30, **striping)
                 with rbd.Image(pool, name) as image:
-                    image.write(options.boot_sector.read_bytes(), 0)
+                    image.write(content, 0)
             # rbd.Image.break_lock would wait 5 s for the dead owner to acknowledge a notification.
             with rbd.Image(pool, name, read_only=True) as image:
                 for owner, cookie, _ in dict(image.list_lockers()).get("lockers", []):

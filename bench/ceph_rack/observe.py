@@ -60,9 +60,10 @@ def run_load(vm_names: list[str], rate: float, end_time: float) -> list[tuple[fl
     with ThreadPoolExecutor(256) as executor:
         while vm_names and time.time() < end_time:
             name = generator.choices(vm_names, weights)[0]
-            priority = generator.choice(["100", "500", "900"])
+            # A change of the priority would reorder the boots that the run measures.
+            restart_count = generator.choice(["4", "5", "6"])
             results.append(executor.submit(time_command, generator.choice(
-                [["show", name], ["set", name, "--priority", priority]])))
+                [["show", name], ["set", name, "--max-restart", restart_count]])))
             time.sleep(1 / rate)
     return [result.result() for result in results]
 

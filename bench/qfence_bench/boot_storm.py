@@ -108,7 +108,7 @@ def _measure_variant(trial: Trial, name: str, document: Table, target_ms: float 
     crash = make_event(trial.draw_fault_time(), "crash", hosts=["r1"], silent=True)
     latencies_ns: dict[int, int] = {}
     with trial.run_document(
-            document | {"events": [crash], "duration_s": crash["at_s"] + wait_ms / 1000 + 85},
+            document | {"events": [crash], "duration_s": crash["at_s"] + wait_ms / 1000 + 95},
             lambda lab: _probe_read_latency(lab, latencies_ns)) as evidence:
         begin_ns, times = read_boot_times(evidence)
         if len(times) < evidence.summary["recovered_vm_count"]:

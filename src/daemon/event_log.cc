@@ -79,11 +79,15 @@ void EventLog::record_output(const NodeOutput& output) {
 }
 
 void EventLog::record_instance_report(const InstanceReport& report, const ClusterState& state) {
+  // A running instance reports again with each change of its attributes.
   if (const Vm* vm = state.find_vm(report.vm);
-      vm != nullptr && report.phase == InstancePhase::kRunning) {
+      vm != nullptr && report.phase == InstancePhase::kRunning &&
+      std::exchange(opened_epochs_[report.vm], report.epoch) != report.epoch) {
     add_row(
         "stage",
         {{"stage", "disk_opened"}, {"vm", vm->get_name()}, {"epoch", report.epoch.get_value()}});
+  } else if (report.phase == InstancePhase::kStopped) {
+    opened_epochs_.erase(report.vm);
   }
 }
 

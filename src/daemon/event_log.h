@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <string>
 
 #include "base/os/background_writer.h"
@@ -44,6 +45,7 @@ class EventLog {
   // may have been lost with its power.
   std::deque<std::pair<Duration, ClusterEvent>> recent_events_;
   BackgroundWriter writer_;
+  std::map<VmId, Epoch> opened_epochs_;  // Of the running instances.
 };
 
 }  // namespace qfence

@@ -13,15 +13,16 @@ namespace {
 constexpr double kLowerPriorityGain = 1.5;
 constexpr double kMinGain = 3;
 constexpr double kMaxGain = 10;
-// Between those two, the window is this part of the storm, which bounds the latency relative to
-// that without admission. A wider window absorbs the delay of a round and changes of a boot's load.
-constexpr double kStormFraction = 0.2;
-// The last boots of a priority run together, so that none of them runs alone afterwards, if they
-// exceed neither this part of the storm nor this multiple of the window.
-constexpr double kFinalStormFraction = 0.25;
-constexpr double kFinalWindowFactor = 2;
-// At least this part of a storm runs, also if it has many small priorities.
-constexpr double kMinStormFraction = 0.05;
+// The wider window absorbs the delay of a round, but only up to this part of the storm, which
+// bounds the latency relative to that without admission.
+constexpr double kMaxStormFraction = 0.2;
+// Whatever the estimate, this part of a storm runs, so that every server of a storage has work.
+constexpr double kMinStormFraction = 0.1;
+// The same while the top priority boots, if that is smaller.
+constexpr double kLowerPriorityStormFraction = 0.05;
+// The boots of the top priority run together once they are at most this part of the storm, so that
+// none of them runs alone afterwards.
+constexpr double kTopStormFraction = 0.25;
 // One boot uses the storage while the end of the other one is detected.
 constexpr double kMinWindow = 2;
 constexpr double kFirstWriteMargin = 1.3;
@@ -49,6 +50,7 @@ std::vector<VmId> BootScheduler::choose_throttled_vms(std::vector<Boot> boots,
     return {};
   }
   std::ranges::sort(boots, std::greater(), get_rank);
+  top_priority_ = std::max(top_priority_, boots.front().priority);
   const Windows windows = compute_windows(boots, hard_limit != 0);
   const Duration lead_time = estimate_time_to_first_writes(boots);
   for (const Boot& boot : boots) {
@@ -124,20 +126,20 @@ BootScheduler::Windows BootScheduler::compute_windows(const std::vector<Boot>& b
     return {window, window};
   }
   const double peak_count = get_estimate().peak_count;
-  const double window =
-      std::max(kMinWindow, std::clamp(kStormFraction * peak_count, kMinGain * saturating_count,
-                                      kMaxGain * saturating_count));
-  const auto first_count =
-      static_cast<double>(std::ranges::count(boots, boots.front().priority, &Boot::priority));
-  const bool is_final =
-      first_count <= std::min(kFinalStormFraction * peak_count, kFinalWindowFactor * window);
-  // Too few boots of one priority cannot keep the storage busy, whatever their latency.
-  const double replenishing_count =
-      2 * first_count <= window ? std::min(window, estimator_.get_replenishing_count()) : 0;
   const double independent_count = estimator_.get_independent_count();
-  return {std::max({window, is_final ? first_count : 0, independent_count}),
-          std::max({1.0, kMinStormFraction * peak_count, kLowerPriorityGain * saturating_count,
-                    replenishing_count, independent_count})};
+  const double window =
+      std::max({kMinWindow,
+                std::clamp(kMaxGain * saturating_count, kMinStormFraction * peak_count,
+                           kMaxStormFraction * peak_count),
+                kMinGain * saturating_count, independent_count});
+  if (boots.front().priority < top_priority_) {
+    return {window, window};
+  }
+  const auto top_count =
+      static_cast<double>(std::ranges::count(boots, top_priority_, &Boot::priority));
+  return {top_count <= kTopStormFraction * peak_count ? std::max(window, top_count) : window,
+          std::max({1.0, kLowerPriorityStormFraction * peak_count,
+                    kLowerPriorityGain * saturating_count, independent_count})};
 }
 
 }  // namespace qfence

@@ -41,6 +41,7 @@ class BootScheduler {
   Windows compute_windows(const std::vector<Boot>& boots, bool has_hard_limit) const;
 
   StorageEstimator estimator_;
+  std::uint32_t top_priority_ = 0;        // Of the whole storm.
   double first_write_request_count_ = 0;  // Of a typical boot.
   bool has_seen_first_write_ = false;
   std::set<VmId> due_vms_;  // They are not throttled until their first write, for P3.

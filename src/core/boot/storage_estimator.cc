@@ -15,8 +15,8 @@ constexpr std::size_t kSamplingRoundCount = 4;
 constexpr double kAssumedBaseLatencyS = 0.0005;
 // A storage that delivers less than this part of its highest throughput is not saturated.
 constexpr double kUnsaturatedUtilization = 0.6;
-constexpr int kMeanRoundCount = 4;
-constexpr double kTargetUtilization = 0.85;
+// A decision takes effect on the samples within this many rounds.
+constexpr int kDecisionRoundCount = 4;
 // Boots are independent if this part of them has gained less than this factor, in this many rounds.
 constexpr double kComparedFraction = 0.5;
 constexpr double kMaxIndependentGain = 1.25;
@@ -46,6 +46,10 @@ void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
   }
   estimate_.peak_count = std::max(
       estimate_.peak_count, static_cast<double>(std::ranges::count_if(loads, &BootLoad::is_busy)));
+  if (round.boot_count > 0) {
+    const double weight = 1.0 / static_cast<double>(std::min(++rate_round_count_, kRoundCount));
+    request_rate_ += weight * (round.request_rate - request_rate_);
+  }
   if (latencies_s.empty()) {
     return;
   }
@@ -59,14 +63,14 @@ void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
   }
   count_started_boots(loads);
   evaluate_trial();
-  update_replenishing_count();
   update_independent_count();
   const double max_request_rate = max_request_rate_;
+  const double previous_base_s = get_base_latency_s();
   const bool is_refuted = update_base_latency();
   const double count = round.boot_count * get_base_latency_s() / round.latency_s;
   double& average = estimate_.saturating_count;
-  if (is_refuted) {
-    average = count * max_request_rate / get_request_rate();
+  if (is_refuted && get_base_latency_s() > kLatencyTolerance * previous_base_s) {
+    average = count * max_request_rate / compute_mean(kRoundCount).request_rate;
   } else if (average > 0 && round.has_throttled_boots) {
     // Without a queue, the count is only a lower bound.
     average = round.latency_s <= kIdleLatencyFactor * get_base_latency_s()
@@ -100,18 +104,8 @@ void StorageEstimator::evaluate_trial() {
   if (mean.request_rate < kMaxIndependentGain * trial_->before.request_rate &&
       mean.byte_rate < kMaxIndependentGain * trial_->before.byte_rate) {
     estimate_.base_latency_s = trial_->previous_base_latency_s;
-    max_mean_ = {};
   }
   trial_.reset();
-}
-
-void StorageEstimator::update_replenishing_count() {
-  const Round mean = compute_mean(kMeanRoundCount);
-  max_mean_.request_rate = std::max(max_mean_.request_rate, mean.request_rate);
-  max_mean_.byte_rate = std::max(max_mean_.byte_rate, mean.byte_rate);
-  const double utilization = std::max(mean.request_rate / max_mean_.request_rate,
-                                      mean.byte_rate / std::max(1.0, max_mean_.byte_rate));
-  replenishing_count_ = mean.boot_count * kTargetUtilization / utilization;
 }
 
 // A limit for each disk, or a server that executes a client's requests in turn, also makes reads
@@ -123,7 +117,7 @@ void StorageEstimator::update_independent_count() {
   }
   const auto latest = rounds_.end() - kComparedRoundCount;
   const Round& before = *std::ranges::max_element(
-      latest - std::min<std::ptrdiff_t>(kMeanRoundCount, latest - rounds_.begin()), latest, {},
+      latest - std::min<std::ptrdiff_t>(kDecisionRoundCount, latest - rounds_.begin()), latest, {},
       &Round::boot_count);
   const auto has_gained_nothing = [&](const Round& round) {
     const double fraction = round.boot_count / before.boot_count;
@@ -185,10 +179,6 @@ bool StorageEstimator::update_base_latency() {
 
 double StorageEstimator::get_base_latency_s() const {
   return estimate_.base_latency_s > 0 ? estimate_.base_latency_s : kAssumedBaseLatencyS;
-}
-
-double StorageEstimator::get_request_rate() const {
-  return rounds_.empty() ? 0 : compute_mean(kRoundCount).request_rate;
 }
 
 }  // namespace qfence

@@ -29,12 +29,10 @@ class StorageEstimator {
   const StorageEstimate& get_estimate() const { return estimate_; }
   // An assumption, until the estimate has one.
   double get_base_latency_s() const;
-  // The number of boots that would restore the highest throughput, at their present rates.
-  double get_replenishing_count() const { return replenishing_count_; }
   // A number of boots that have recently run together without slowing each other, or zero.
   double get_independent_count() const { return hold_round_count_ > 0 ? independent_count_ : 0; }
   // The mean of the recent rounds.
-  double get_request_rate() const;
+  double get_request_rate() const { return request_rate_; }
 
  private:
   struct Round {
@@ -56,7 +54,6 @@ class StorageEstimator {
   // Of the latest rounds. Only the rates and boot_count are set.
   Round compute_mean(std::size_t round_count) const;
   void evaluate_trial();
-  void update_replenishing_count();
   void update_independent_count();
   void count_started_boots(std::span<const BootLoad> loads);
   // Returns whether the throttles have proved to leave the storage unused.
@@ -64,11 +61,11 @@ class StorageEstimator {
 
   StorageEstimate estimate_;
   std::deque<Round> rounds_;  // The recent ones that had reads, oldest first.
+  double request_rate_ = 0;
+  std::size_t rate_round_count_ = 0;
   double max_request_rate_ = 0;
   double max_byte_rate_ = 0;
-  Round max_mean_;  // The highest rates that several consecutive rounds have had on average.
   std::optional<Trial> trial_;
-  double replenishing_count_ = 0;
   double independent_count_ = 0;
   int hold_round_count_ = 0;  // For which independent_count_ still applies.
   int last_hold_round_count_ = 0;

@@ -252,16 +252,19 @@ class StormSimulation {
       round_robin_.push_back(round_robin_.front());
     }
     round_robin_.pop_front();
-    schedule_event(storage_free_time_s_, EventKind::kServed);
+    schedule_event(free_times_s_.front(), EventKind::kServed);
   }
 
   void serve_request(const Request& request) {
     const double speed = now_s_ < storm_.storage.burst_time_s ? 2 : 1;
     const double latency_s =
         storm_.storage.latency_s / (now_s_ < storm_.storage.cache_time_s ? 20 : 1);
-    storage_free_time_s_ =
-        std::max(storage_free_time_s_, now_s_) + get_service_time(request.content) / speed;
-    double time_s = storage_free_time_s_ + latency_s * (0.5 + draw_fraction());
+    const std::size_t server_count = free_times_s_.size();
+    double& free_time_s =
+        free_times_s_[(storm_.storage.is_striped ? random_() : request.guest_index) % server_count];
+    free_time_s = std::max(free_time_s, now_s_) +
+                  get_service_time(request.content) * static_cast<double>(server_count) / speed;
+    double time_s = free_time_s + latency_s * (0.5 + draw_fraction());
     if (storm_.storage.serial_time_s > 0) {
       double& completion_time_s = guests_[request.guest_index].completion_time_s;
       time_s = completion_time_s =
@@ -367,7 +370,7 @@ class StormSimulation {
   std::priority_queue<Event> events_;
   double now_s_ = 0;
   std::size_t remaining_count_ = 0;
-  double storage_free_time_s_ = 0;
+  std::vector<double> free_times_s_ = std::vector<double>(storm_.storage.server_count);
   std::deque<std::size_t> round_robin_;
   bool is_serving_ = false;
   BootScheduler scheduler_;

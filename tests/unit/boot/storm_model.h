@@ -28,6 +28,9 @@ struct StorageModel {
   double burst_time_s = 0;    // For this long, the storage is twice as fast.
   double cache_time_s = 0;    // For this long, its latency is a twentieth.
   double serial_time_s = 0;   // The least time between two completions of one guest.
+  // FIFO servers that share the rates equally. A guest uses one of them, unless is_striped.
+  std::size_t server_count = 1;
+  bool is_striped = false;
 };
 
 struct Storm {
