@@ -23,9 +23,11 @@ Route parse_operation(const Json& document, std::string method, const std::strin
   if (operation.contains("security")) {
     route.access = operation["security"].empty() ? Access::kPublic : Access::kAdmin;
   }
-  for (const Json& reference : operation.value("parameters", Json::array())) {
+  for (const Json& entry : operation.value("parameters", Json::array())) {
     const Json& parameter =
-        document.at(Json::json_pointer(reference["$ref"].get<std::string>().substr(1)));
+        entry.contains("$ref")
+            ? document.at(Json::json_pointer(entry["$ref"].get<std::string>().substr(1)))
+            : entry;
     if (parameter["in"] == "query") {
       route.query_parameters.push_back(parameter["name"]);
     }
