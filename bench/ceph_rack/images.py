@@ -1,4 +1,4 @@
-"""Creates the missing images, and breaks the locks of the others. No guest may be running."""
+"""Creates the missing images, and unlocks and unlabels the others. No guest may be running."""
 
 import argparse
 from concurrent.futures import ThreadPoolExecutor
@@ -32,6 +32,9 @@ def main() -> None:
                 for owner, cookie, _ in dict(image.list_lockers()).get("lockers", []):
                     pool.execute(f"rbd_header.{image.id()}", "lock", "break_lock",
                                  encode_break_request(owner, cookie))
+                with rados.WriteOpCtx() as operation:  # The previous cluster's label.
+                    pool.remove_omap_keys(operation, ("qfence_label",))
+                    pool.operate_write_op(operation, f"rbd_header.{image.id()}")
                 # A replaying guest takes a blank sector 8 for its first start, with no replay.
                 pool.write(f"{image.stat()['block_name_prefix']}.{0:016x}", bytes(512), 8 * 512)
 

@@ -7,6 +7,7 @@
 #include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/live_devices.h"
 #include "formats/domain_xml/resource_pools.h"
+#include "formats/domain_xml/writable_disks.h"
 #include "libvirt/launch/domain_xml.h"
 
 namespace qfence {
