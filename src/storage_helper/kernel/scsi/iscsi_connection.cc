@@ -5,6 +5,9 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+// Newer versions of libiscsi define it as a macro, which breaks the C++ headers that follow.
+#undef static_assert
+
 #include <algorithm>
 #include <atomic>
 #include <boost/endian/conversion.hpp>
