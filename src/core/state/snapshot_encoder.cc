@@ -165,9 +165,10 @@ void write_incidents(const StateData& earlier, const StateData& data, SegmentWri
     writer.trailer.mutable_removals()->set_host_failure_count(removed_count);
   }
   for (std::size_t index = removed_count; const HostFailurePointer& failure : failures) {
-    if (index >= previous.size() || previous[index++].find_value() != failure.find_value()) {
+    if (index >= previous.size() || previous[index].find_value() != failure.find_value()) {
       writer.append_field(Snapshot::kHostFailuresFieldNumber, *failure);
     }
+    ++index;
   }
 }
 
