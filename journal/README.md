@@ -69,6 +69,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Making room, and rebalancing](rebalancing.md)
 - [Placement after a restart of the whole cluster](cluster-restart.md)
 - [A start throttle that ends gradually](start-throttle.md)
+- [Boot admission](boot-admission.md)
 - [Memory of the daemon and the watchdog](memory.md)
 
 ## Guests

@@ -89,12 +89,12 @@ def _compare_variants(trial: Trial, document: Table) -> Iterator[Measurement]:
 
 @contextmanager
 def _use_release(release_directory: Path) -> Iterator[None]:
-    """Selects the programs of a release, but keeps the stand-in VM and the storage."""
+    """Selects the programs of a release, but keeps the storage and those of the lab."""
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o755)
         shutil.copytree(release_directory, f"{directory}/bin")
         os.symlink(get_program_path("../lib"), f"{directory}/lib")
-        for name in ("qfence-simvm", "qfence-blockd"):
+        for name in ("qfence-simvm", "qfence-blockd", "qfence-lab-exec", "qfence-labnet"):
             shutil.copy(get_program_path(name), f"{directory}/bin")
         with patch.dict(os.environ, QFENCE_BIN_DIRECTORY=f"{directory}/bin"):
             yield
