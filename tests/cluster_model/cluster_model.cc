@@ -58,6 +58,12 @@ ClusterModel::ClusterModel(ClusterState founding_state) : state_(std::move(found
   }
 }
 
+void ClusterModel::lower_feature_version(std::uint32_t version) {
+  StateData data = state_.get_data();
+  data.metadata.get_mutable().feature_version = version;
+  state_ = ClusterState(std::move(data));
+}
+
 ApplyResult ClusterModel::apply_entry(cluster_pb::Entry entry) {
   entry.set_cluster_time_ms(now_ms_);
   entry.set_wall_time_ms(kFoundingWallTimeMs + now_ms_);

@@ -20,6 +20,8 @@ class ClusterModel {
   explicit ClusterModel(const std::vector<cluster_pb::HostSpec>& hosts);
   explicit ClusterModel(ClusterState founding_state);
 
+  // For a test of the rules by which an earlier release's entries are replayed. Call it first.
+  void lower_feature_version(std::uint32_t version);
   // `observer` receives each entry before it is applied, with its commands instead of a delta.
   void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
   ApplyResult apply_entry(cluster_pb::Entry entry);

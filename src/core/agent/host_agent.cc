@@ -6,7 +6,7 @@
 #include "core/agent/host_identity.h"
 #include "core/state/datastores/nfs_fence.h"
 #include "core/state/datastores/storage_fence.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/disks/local_storage.h"
 #include "formats/domain_xml/secrets.h"
 
 namespace qfence {

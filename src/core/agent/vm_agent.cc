@@ -48,7 +48,7 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .target_host_name = peer != nullptr ? peer->get_name() : "",
           .target_epoch = desired.migration_epoch,
           .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
-          .opened_exports = *vm.opened_exports,
+          .opened_exports = list_opened_exports(state, vm),
           .contested_exports = list_foreign_exports(state, vm)};
 }
 

@@ -6,7 +6,7 @@
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/guest_status.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/local_disk_pins.h"
 #include "core/state/migration/old_backups.h"
 #include "core/state/migration/version_2.h"
 #include "core/state/stored_message.h"
@@ -99,7 +99,9 @@ std::string encode_backup(const ClusterState& state,
       cluster_pb::VmSpec& spec = *backup.add_vms() = vm.get_latest_spec();
       spec.set_enabled(vm.is_enabled);
       record_inactive_vm(state, vm, backup);
-      *backup.add_local_disks() = select_local_disk(state, vm);
+      if (!state.has_feature_version(3)) {
+        *backup.add_local_disks() = select_local_disk(state, vm);
+      }
       record_used_exports(state, vm, backup);
       const Host* host =
           state.find_host(vm.get_final_host().is_set() ? vm.get_final_host() : vm.previous_host);

@@ -5,6 +5,11 @@
 #include "base/text.h"
 
 namespace qfence {
+namespace {
+
+std::uint64_t get_id_range(VmId vm) { return vm.get_value() / 512; }
+
+}  // namespace
 
 WritableDiskSet collect_writable_disks(const cluster_pb::VmSpec& spec) {
   return summarize_definition(spec)->collect_writable_disks();
@@ -16,43 +21,56 @@ WritableDiskSet collect_disk_images(const cluster_pb::VmSpec& spec) {
 
 void DiskClaims::add_claims(VmId vm, const WritableDiskSet& disks) {
   for (const WritableDisk& disk : disks) {
-    claims_.get_mutable(disk.identity).emplace(vm, disk.is_shareable, disk.role, disk.is_secondary);
+    claims_.get_mutable(disk.identity)[get_id_range(vm)].get_mutable().emplace(
+        vm, disk.is_shareable, disk.role, disk.is_secondary);
   }
 }
 
 void DiskClaims::remove_claims(VmId vm, const WritableDiskSet& disks) {
   for (const WritableDisk& disk : disks) {
     Claims& claims = claims_.get_mutable(disk.identity);
-    claims.erase({vm, disk.is_shareable, disk.role, disk.is_secondary});
+    ClaimSet& range = claims[get_id_range(vm)].get_mutable();
+    range.erase({vm, disk.is_shareable, disk.role, disk.is_secondary});
+    if (range.empty()) {
+      claims.erase(get_id_range(vm));
+    }
     if (claims.empty()) {
       claims_.erase(disk.identity);
     }
   }
 }
 
-std::vector<std::pair<VmId, WritableDisk>> DiskClaims::list_claims(
-    const std::string& identity) const {
-  std::vector<std::pair<VmId, WritableDisk>> image_claims;
-  if (const Claims* claims = claims_.find(identity)) {
-    for (const auto& [claimant, is_shareable, role, is_secondary] : *claims) {
-      image_claims.emplace_back(claimant, WritableDisk{identity, is_shareable, role, is_secondary});
+void DiskClaims::append_claims(const std::string& identity, const Claims& claims,
+                               std::vector<std::pair<VmId, WritableDisk>>& list) {
+  for (const auto& range : claims) {
+    for (const auto& [claimant, is_shareable, role, is_secondary] : *range.second) {
+      list.emplace_back(claimant, WritableDisk{identity, is_shareable, role, is_secondary});
     }
   }
-  return image_claims;
+}
+
+std::vector<std::pair<VmId, WritableDisk>> DiskClaims::list_claims(
+    const std::string& identity) const {
+  std::vector<std::pair<VmId, WritableDisk>> list;
+  if (const Claims* claims = claims_.find(identity)) {
+    append_claims(identity, *claims, list);
+  }
+  return list;
 }
 
 std::vector<std::pair<VmId, WritableDisk>> DiskClaims::list_claims() const {
-  std::vector<std::pair<VmId, WritableDisk>> all_claims;
+  std::vector<std::pair<VmId, WritableDisk>> list;
   claims_.for_each_entry([&](const std::string& identity, const Claims& claims) {
-    for (const auto& [claimant, is_shareable, role, is_secondary] : claims) {
-      all_claims.emplace_back(claimant, WritableDisk{identity, is_shareable, role, is_secondary});
-    }
+    append_claims(identity, claims, list);
   });
-  return all_claims;
+  return list;
 }
 
 VmId DiskClaims::find_conflict(VmId vm, const WritableDisk& disk, std::uint32_t feature_version,
                                const std::function<bool(VmId)>& has_run) const {
+  if (disk.role == ImageRole::kBacking) {
+    return {};  // A template can have a claim of every VM.
+  }
   auto claims = list_claims(disk.identity);
   std::erase_if(claims, [&](const auto& claim) {
     return feature_version < 3 && (disk.is_secondary || claim.second.is_secondary);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <functional>
-#include <set>
 #include <tuple>
 #include <utility>
 
@@ -31,7 +31,12 @@ class DiskClaims {
 
  private:
   // With WritableDisk::is_shareable and is_secondary.
-  using Claims = std::set<std::tuple<VmId, bool, ImageRole, bool>>;
+  using ClaimSet = boost::container::flat_set<std::tuple<VmId, bool, ImageRole, bool>>;
+  // By ranges of VM ids, so that a change after a copy duplicates few of a template's claims.
+  using Claims = boost::container::flat_map<std::uint64_t, CopyOnWrite<ClaimSet>>;
+
+  static void append_claims(const std::string& identity, const Claims& claims,
+                            std::vector<std::pair<VmId, WritableDisk>>& list);
 
   ChunkedMap<Claims, 32'768> claims_;  // By WritableDisk::identity.
 };

@@ -10,7 +10,7 @@
 #include "core/state/disks/restored_disks.h"
 #include "core/state/founding.h"
 #include "core/state/guests/block_service_disks.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/local_disk_pins.h"
 #include "core/state/migration/old_backups.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"

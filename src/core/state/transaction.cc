@@ -183,7 +183,8 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   }
   if (state_.has_feature_version(2)) {
     fit_target_to_latest_spec(previous, vm);
-    if (vm.state == VmState::kRunning && (previous.state != vm.state || vm.spec != previous.spec)) {
+    if (vm.state == VmState::kRunning && (previous.state != vm.state || vm.spec != previous.spec) &&
+        (vm.spec->libvirt_xml().empty() || !state_.has_feature_version(3))) {
       record_opened_exports(data_.definition_index, vm);
     }
   }
@@ -317,7 +318,8 @@ void Transaction::record_transition(Vm& vm) {
 
 void Transaction::delete_vm(const Vm& vm) {
   emit_vm_event(ClusterEventKind::kVmRemoved, vm, *vm.failure_detail);
-  store_retired_disks(data_, data_.disk_table.get_disks(vm.id));
+  store_retired_disks(data_, data_.disk_table.get_disks(vm.id),
+                      vm.guest_status->is_release_requested());
   raise_disk_floors(vm);
   erase_vm(data_, vm);
 }

@@ -140,7 +140,7 @@ struct Vm {
   // Each earlier drained_from whose host was undrained without a restore, oldest first.
   CopyOnWrite<std::vector<HostId>> earlier_drain_sources;
   CopyOnWrite<std::vector<HostId>> failed_hosts;         // Those that relocate_count counts.
-  CopyOnWrite<cluster_pb::LocalDisk> local_disk;         // See local_disk_pins.h.
+  CopyOnWrite<cluster_pb::LocalDisk> local_disk;         // Only at feature version 2.
   CopyOnWrite<std::vector<std::string>> opened_exports;  // See block_service_disks.h.
   CopyOnWrite<std::string> migration_address;
   CopyOnWrite<std::string> failure_detail;  // The hypervisor's latest error text.

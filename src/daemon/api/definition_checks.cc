@@ -35,8 +35,8 @@ Result<CheckedDefinition> check_vm_definition(const ClusterState& state, const V
     QFENCE_RETURN_IF_ERROR(check_disk_replacement(state, vm, corrected,
                                                   *summarize_definition(corrected), replace_disks));
   } else if (vm != nullptr && !awaits_adoption(state, *vm)) {
-    QFENCE_RETURN_IF_ERROR(
-        check_replacement(vm->get_latest_spec().libvirt_xml(), checked->xml, spec.name()));
+    QFENCE_RETURN_IF_ERROR(check_replacement(vm->get_latest_spec().libvirt_xml(), checked->xml,
+                                             spec.name(), get_device_rules(state)));
   }
   QFENCE_RETURN_IF_ERROR(uuid_checker.check_vm(spec.name()));
   return checked;

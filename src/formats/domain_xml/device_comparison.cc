@@ -15,7 +15,7 @@ bool has_same_backing_chain(pugi::xml_node stored, pugi::xml_node live, const st
                             DeviceRules rules) {
   return std::ranges::equal(list_backing_images(stored), list_backing_images(live),
                             [&](pugi::xml_node first, pugi::xml_node second) {
-                              return rules == DeviceRules::kCurrent
+                              return rules >= DeviceRules::kFeatureVersion2
                                          ? has_same_source(first, second, vm_name)
                                          : identify_source(first.child("source")) ==
                                                identify_source(second.child("source"));
@@ -32,7 +32,7 @@ bool is_dropped_at_start(const DeviceChange& change, pugi::xml_node live_domain)
 
 bool has_disk_changed(const DeviceChange& change, pugi::xml_node live_domain, DeviceRules rules) {
   const auto& [key, stored, live] = change;
-  const bool is_current = rules == DeviceRules::kCurrent;
+  const bool is_current = rules >= DeviceRules::kFeatureVersion2;
   if (is_current ? is_dropped_at_start(change, live_domain)
                  : stored.child("transient") ||
                        (stored.child("source").attribute("startupPolicy") && !has_medium(live))) {
@@ -50,7 +50,7 @@ bool has_disk_changed(const DeviceChange& change, pugi::xml_node live_domain, De
 }
 
 bool has_interface_changed(const DeviceChange& change, DeviceRules rules) {
-  return rules == DeviceRules::kCurrent && change.key.starts_with("interface") &&
+  return rules >= DeviceRules::kFeatureVersion2 && change.key.starts_with("interface") &&
          !has_same_interface_settings(change.stored, change.live);
 }
 
@@ -68,7 +68,7 @@ void erase_unaddressed_interfaces(const pugi::xml_document& stored, const pugi::
     const pugi::xml_node similar =
         live.child("domain").child("devices").find_child([&](pugi::xml_node device) {
           const std::string key = get_device_key(device);
-          return rules == DeviceRules::kCurrent && key.starts_with("interface") &&
+          return rules >= DeviceRules::kFeatureVersion2 && key.starts_with("interface") &&
                  added_devices.contains(key) && has_same_model(match.node(), device);
         });
     if (similar) {
@@ -111,9 +111,10 @@ pugi::xml_node find_device(const DeviceMap& devices, const std::string& key) {
 
 bool has_same_source(pugi::xml_node stored, pugi::xml_node live, const std::string& vm_name,
                      DeviceRules rules) {
-  const bool is_export = rules == DeviceRules::kCurrent ? is_block_service_disk(stored, false) ||
-                                                              is_block_service_disk(live, false)
-                                                        : get_export_name(live).has_value();
+  const bool is_export =
+      rules >= DeviceRules::kFeatureVersion2
+          ? is_block_service_disk(stored, false) || is_block_service_disk(live, false)
+          : get_export_name(live).has_value();
   if (is_export && is_nbd_disk(stored) && is_nbd_disk(live)) {
     return get_nbd_disk_name(stored, vm_name) == get_nbd_disk_name(live, vm_name);
   }

@@ -11,8 +11,8 @@
 namespace qfence {
 
 // Every replica must compute the same definition, so an entry that applies below feature version 2
-// gets the results of qfence 0.5.0.
-enum class DeviceRules { kFeatureVersion1, kCurrent };
+// gets the results of qfence 0.5.0. Only feature version 2 records obsolete images in the XML.
+enum class DeviceRules { kFeatureVersion1, kFeatureVersion2, kCurrent };
 
 using DeviceMap = std::map<std::string, pugi::xml_node>;
 

@@ -67,7 +67,7 @@ bool contradicts_backing_chain(pugi::xml_node disk, pugi::xml_node stored,
 
 Status check_same_images(const pugi::xml_document& stored, const DeviceMap& new_devices,
                          const std::string& vm_name, DeviceRules rules) {
-  const bool is_current = rules == DeviceRules::kCurrent;
+  const bool is_current = rules >= DeviceRules::kFeatureVersion2;
   for (const pugi::xml_node disk : list_disks(stored)) {
     const pugi::xml_node new_disk =
         is_current ? find_disk_by_source(new_devices, disk, vm_name)
@@ -255,7 +255,7 @@ Status check_replacement(const std::string& stored_xml, const std::string& new_x
     return {};
   }
   const std::string imported = get_attribute(find_history(replacement), kImportAttribute);
-  const bool is_other_import = rules == DeviceRules::kCurrent && !imported.empty() &&
+  const bool is_other_import = rules >= DeviceRules::kFeatureVersion2 && !imported.empty() &&
                                imported != get_attribute(find_history(stored), kImportAttribute);
   if (!is_other_import &&
       (get_revision(stored) == 0 || get_revision(replacement) == get_revision(stored))) {

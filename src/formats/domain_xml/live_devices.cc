@@ -19,7 +19,7 @@ bool has_switched_image(const DeviceChange& change, const std::string& vm_name, 
   }
   // A copy of an export to another server keeps its name.
   const std::string mirror = identify_mirror(change.stored);
-  return rules == DeviceRules::kCurrent &&
+  return rules >= DeviceRules::kFeatureVersion2 &&
          (!has_same_format(change.stored, change.live) ||
           (!mirror.empty() && mirror == identify_source(change.live.child("source"))));
 }
@@ -112,11 +112,12 @@ bool has_same_address(pugi::xml_node first, pugi::xml_node second) {
 class DefinitionUpdater {
  public:
   DefinitionUpdater(pugi::xml_document& document, const pugi::xml_document& stored,
-                    std::string vm_name, bool is_pending)
+                    std::string vm_name, bool is_pending, DeviceRules rules)
       : document_(document),
         stored_devices_(index_devices(stored)),
         vm_name_(std::move(vm_name)),
-        is_pending_(is_pending) {}
+        is_pending_(is_pending),
+        records_obsolete_images_(rules == DeviceRules::kFeatureVersion2) {}
 
   // Returns whether more has changed than the images of the definition's writable disks.
   bool apply_changes(const std::vector<DeviceChange>& changes) {
@@ -187,11 +188,12 @@ class DefinitionUpdater {
       pugi::xml_node target = find_disk_by_source(index_devices(document_), job, vm_name_);
       target.remove_child("mirror");
       target.append_copy(mirror);
-      if (target && !mirror && !has_same_source(target, change.live, vm_name_)) {
+      if (records_obsolete_images_ && target && !mirror &&
+          !has_same_source(target, change.live, vm_name_)) {
         add_obsolete_image(document_, identify_source(target.child("source")));
       }
     }
-    if (is_writable(change.stored) &&
+    if (records_obsolete_images_ && is_writable(change.stored) &&
         (change.live.child("mirror") || !has_same_source(change.stored, change.live, vm_name_))) {
       add_obsolete_image(document_, identify_source(change.stored.child("source")),
                          list_possible_aliases(change.key));
@@ -271,6 +273,7 @@ class DefinitionUpdater {
   DeviceMap stored_devices_;
   std::string vm_name_;
   bool is_pending_;
+  bool records_obsolete_images_;
 };
 
 // An image that the domain writes is current. Returns whether `document` has changed.
@@ -396,7 +399,7 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
       !parse_domain(devices, live)) {
     return xml;
   }
-  if (rules == DeviceRules::kCurrent) {
+  if (rules >= DeviceRules::kFeatureVersion2) {
     for (pugi::xml_document* domain : {&document, &stored, &live}) {
       restore_transient_sources(*domain);
     }
@@ -407,15 +410,15 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
   }
   const std::vector<DeviceChange> changes = compare_devices(stored, live, rules);
   if (changes.empty()) {
-    return rules == DeviceRules::kCurrent && confirm_live_images(document, live)
+    return rules >= DeviceRules::kFeatureVersion2 && confirm_live_images(document, live)
                ? format_node(document.child("domain"))
                : xml;
   }
   const std::string vm_name = live.child("domain").child_value("name");
   bool has_hot_plug = true;
-  if (rules == DeviceRules::kCurrent) {
-    has_hot_plug =
-        DefinitionUpdater(document, stored, vm_name, xml != stored_xml).apply_changes(changes);
+  if (rules >= DeviceRules::kFeatureVersion2) {
+    has_hot_plug = DefinitionUpdater(document, stored, vm_name, xml != stored_xml, rules)
+                       .apply_changes(changes);
     confirm_live_images(document, live);
     repair_devices(document);
   } else {

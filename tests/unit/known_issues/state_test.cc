@@ -49,7 +49,8 @@ TEST_F(StateKnownIssueTest, VmThatNeverRanGetsItsDiskAfterTheRestoreOfABackupOf0
   cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
   backup.clear_last_hosts();
   backup.clear_opened_exports();
-  CHECK_KNOWN_ISSUE(restore_on_same_hosts(backup).value().find_vm("db")->opened_exports->empty(),
+  backup.clear_disks();
+  CHECK_KNOWN_ISSUE(list_opened_exports(restore_on_same_hosts(backup).value(), "db").empty(),
                     "each disk in a backup of 0.4.0 counts as used");
 }
 
@@ -62,10 +63,11 @@ TEST_F(StateKnownIssueTest, PendingDiskIsCreatedAfterTheRestoreOfABackupOf050) {
           make_definition(make_disk("system") + make_disk("data")) + " } }");
   cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
   const auto count_used_disks = [&] {
-    return restore_on_same_hosts(backup).value().find_vm("db")->opened_exports->size();
+    return list_opened_exports(restore_on_same_hosts(backup).value(), "db").size();
   };
   ASSERT_EQ(count_used_disks(), 1U);
   backup.clear_opened_exports();
+  backup.clear_disks();
   CHECK_KNOWN_ISSUE(count_used_disks() == 1, "a pending disk in a backup of 0.5.0 counts as used");
 }
 
@@ -73,9 +75,10 @@ TEST_F(StateKnownIssueTest, VmThatNeverRanHasNoPinAfterTheRestoreOfABackupOf050)
   execute("apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 enabled: false " +
           make_definition("<disk><source file='/images/db'/></disk>") + " } }");
   cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
-  backup.clear_local_disks();
+  backup.clear_disks();
+  const ClusterState state = restore_on_same_hosts(backup).value();
   CHECK_KNOWN_ISSUE(
-      restore_on_same_hosts(backup).value().find_vm("db")->local_disk->directory().empty(),
+      !state.get_data().disk_table.get_disks(state.find_vm("db")->id).images(0).is_local(),
       "in a backup of 0.5.0, a VM that never ran equals one whose last host was removed");
 }
 

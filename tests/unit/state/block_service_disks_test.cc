@@ -24,12 +24,12 @@ class BlockServiceDisksTest : public ClusterFixture {
   std::vector<std::string> list_exports_after_upgrade() {
     StateData data = get_state().get_data();
     data.metadata.get_mutable().feature_version = 1;
-    data.vms.get_mutable(get_vm("db").id.get_value()).opened_exports = {};
+    data.disk_table = {};
     ClusterState state(std::move(data));
     cluster_pb::Entry entry;
     *entry.add_commands() = parse_command("raise_feature_version { version: 2 }");
     EXPECT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
-    return *state.find_vm("db")->opened_exports;
+    return list_opened_exports(state, "db");
   }
 
   static std::string wrap_disks(const std::string& disks) {
@@ -41,9 +41,9 @@ TEST_F(BlockServiceDisksTest, OnlyADiskThatAnInstanceHasUsedCountsAsOpened) {
   start_vm("db", "r1-h1", 1024, make_definition({"system"}));
   execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
           make_definition({"system", "data"}) + " } }");
-  EXPECT_THAT(*get_vm("db").opened_exports, testing::ElementsAre("system"));
+  EXPECT_THAT(list_opened_exports(get_state(), "db"), testing::ElementsAre("system"));
   const auto decoded = ClusterState::decode_snapshot(get_state().encode_snapshot());
-  EXPECT_THAT(*decoded.value().find_vm("db")->opened_exports, testing::ElementsAre("system"));
+  EXPECT_THAT(list_opened_exports(decoded.value(), "db"), testing::ElementsAre("system"));
 }
 
 TEST_F(BlockServiceDisksTest, UpgradeRecordsTheDisksOfRunningVms) {
@@ -56,17 +56,18 @@ TEST_F(BlockServiceDisksTest, RestoreKeepsTheOpenedDisks) {
   execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
           make_definition({"system", "data"}) + " } vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
   const ClusterState restored = restore_on_same_hosts(encode_backup(get_state())).value();
-  EXPECT_THAT(*restored.find_vm("db")->opened_exports, testing::ElementsAre("system"));
-  EXPECT_THAT(*restored.find_vm("new")->opened_exports, testing::IsEmpty());
+  EXPECT_THAT(list_opened_exports(restored, "db"), testing::ElementsAre("system"));
+  EXPECT_THAT(list_opened_exports(restored, "new"), testing::IsEmpty());
 }
 
 TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsTheDisksOfStartedVmsAsOpened) {
   start_vm("db", "r1-h1", 1024, make_definition({"system"}));
   cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
   const auto restore_exports = [&] {
-    return *restore_on_same_hosts(backup).value().find_vm("db")->opened_exports;
+    return list_opened_exports(restore_on_same_hosts(backup).value(), "db");
   };
   backup.clear_opened_exports();
+  backup.clear_disks();
   EXPECT_THAT(restore_exports(), testing::ElementsAre("system"));
   backup.set_last_hosts(0, "");  // As after the removal of that host.
   EXPECT_THAT(restore_exports(), testing::ElementsAre("system"));
@@ -78,8 +79,9 @@ TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsEachDiskOfADisabledV
   start_vm("db", "r1-h1", 1024, make_definition({"system", "data"}));
   cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
   backup.clear_opened_exports();
+  backup.clear_disks();
   backup.mutable_vms(0)->set_enabled(false);
-  EXPECT_THAT(*restore_on_same_hosts(backup).value().find_vm("db")->opened_exports,
+  EXPECT_THAT(list_opened_exports(restore_on_same_hosts(backup).value(), "db"),
               testing::UnorderedElementsAre("system", "data"));
 }
 
@@ -89,10 +91,10 @@ TEST_F(BlockServiceDisksTest, BackupDuringAnUpgradeCountsNoPendingDisk) {
           make_definition({"system", "data"}) + " } vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
   StateData data = get_state().get_data();
   data.metadata.get_mutable().feature_version = 1;
-  data.vms.get_mutable(get_vm("db").id.get_value()).opened_exports = {};
+  data.disk_table = {};
   const ClusterState restored = restore_on_same_hosts(encode_backup(ClusterState(data))).value();
-  EXPECT_THAT(*restored.find_vm("db")->opened_exports, testing::ElementsAre("system"));
-  EXPECT_THAT(*restored.find_vm("new")->opened_exports, testing::IsEmpty());
+  EXPECT_THAT(list_opened_exports(restored, "db"), testing::ElementsAre("system"));
+  EXPECT_THAT(list_opened_exports(restored, "new"), testing::IsEmpty());
 }
 
 TEST_F(BlockServiceDisksTest, SoleDiskOfAVmThatHasRunCountsAsOpenedAfterAnUpgrade) {
@@ -100,12 +102,12 @@ TEST_F(BlockServiceDisksTest, SoleDiskOfAVmThatHasRunCountsAsOpenedAfterAnUpgrad
   execute("apply_vms { vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
   StateData data = get_state().get_data();
   data.metadata.get_mutable().feature_version = 1;
-  data.vms.get_mutable(get_vm("db").id.get_value()).opened_exports = {};
+  data.disk_table = {};
   ClusterState state(std::move(data));
   ASSERT_TRUE(
       state.apply_speculatively(parse_command("raise_feature_version { version: 3 }"), 0).status);
-  EXPECT_THAT(*state.find_vm("db")->opened_exports, testing::ElementsAre("system"));
-  EXPECT_THAT(*state.find_vm("new")->opened_exports, testing::IsEmpty());
+  EXPECT_THAT(list_opened_exports(state, "db"), testing::ElementsAre("system"));
+  EXPECT_THAT(list_opened_exports(state, "new"), testing::IsEmpty());
 }
 
 TEST_F(BlockServiceDisksTest, UpgradeRecordsTheDisksOfAVmThatIsStopping) {

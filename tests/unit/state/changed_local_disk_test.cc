@@ -1,7 +1,7 @@
-// A pin outlasts the changes of a definition that leave the VM's data on its machine.
+// At feature version 2, a pin outlasts the changes of a definition that leave the VM's data on its
+// machine.
 
 #include "core/state/rules/eligibility.h"
-#include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -12,6 +12,7 @@ class ChangedLocalDiskTest : public ClusterFixture,
                              public testing::WithParamInterface<std::string> {
  protected:
   ChangedLocalDiskTest() {
+    lower_feature_version(2);
     report_offers("'local directory /images',");
     start_vm("db", "r2-h1", 1024, fmt::format(R"(libvirt_xml: "{}")", make_xml(GetParam())));
   }
@@ -48,17 +49,24 @@ class ChangedLocalDiskTest : public ClusterFixture,
     report_offers();
   }
   void replace_xml(const std::string& xml) {
-    execute(
-        fmt::format("apply_vms {{ replace_disks: true "
-                    R"(vms {{ name: 'db' memory_mib: 1024 vcpus: 1 libvirt_xml: "{}" }} }})",
-                    xml));
+    execute(fmt::format(
+        R"(apply_vms {{ vms {{ name: 'db' memory_mib: 1024 vcpus: 1 libvirt_xml: "{}" }} }})",
+        xml));
   }
+  // The records that the upgrade derives from the pin must give the same answer.
   bool can_fail_over() {
-    fence_host("r2-h1");
-    submit("enable_vm { vm: 'db' }");
-    advance_time(60'000);
-    settle();
-    return locate_vm("db") != "queued";
+    ClusterModel upgraded = *this;
+    upgraded.execute("raise_feature_version { version: 3 }");
+    const bool has_recovered = recovers_from_failure(*this);
+    EXPECT_EQ(recovers_from_failure(upgraded), has_recovered);
+    return has_recovered;
+  }
+  static bool recovers_from_failure(ClusterModel& cluster) {
+    cluster.fence_host("r2-h1");
+    cluster.submit("enable_vm { vm: 'db' }");
+    cluster.advance_time(60'000);
+    cluster.settle();
+    return cluster.locate_vm("db") != "queued";
   }
 };
 
@@ -136,22 +144,6 @@ TEST_P(ChangedLocalDiskTest, RunOnSharedStorageOfAnotherHostEndsThePinForGood) {
   replace_xml(make_xml("file='/nfs/db'"));
   ASSERT_TRUE(can_fail_over());
   EXPECT_EQ(get_vm("db").local_disk->directory(), "");
-}
-
-TEST_P(ChangedLocalDiskTest, KnownIssueEditThatMovesAnOverlayAwayFromItsTemplateEndsThePin) {
-  replace_xml(make_xml("file='/images/overlay'", "file='/images/os'"));
-  execute("restart_vm { vm: 'db' }");
-  settle();
-  ASSERT_THAT(get_vm("db").spec->libvirt_xml(), HasSubstr("/images/overlay"));
-  ASSERT_EQ(get_vm("db").local_disk->directory(), "directory /images");
-  replace_xml(make_xml("file='/nfs/overlay'", "file='/images/os'"));
-  CHECK_KNOWN_ISSUE(can_fail_over(), "the edit may follow an offline commit into the template");
-}
-
-TEST_P(ChangedLocalDiskTest, KnownIssueOverlayWithoutBackingStoreKeepsThePin) {
-  take_snapshot();
-  replace_xml(make_xml("file='/nfs/overlay'"));
-  CHECK_KNOWN_ISSUE(!can_fail_over(), "a local base that the XML does not name has no pin");
 }
 
 }  // namespace

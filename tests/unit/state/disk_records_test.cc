@@ -221,6 +221,74 @@ TEST_F(DiskRecordsTest, LocalBaseThatOnlyAHeaderNamesPinsItsVm) {
   EXPECT_FALSE(can_fail_over("db"));
 }
 
+// The VM web has the local image /local/web.
+class LocalImageTest : public DiskRecordsTest {
+ protected:
+  void SetUp() override {
+    DiskRecordsTest::SetUp();
+    ASSERT_EQ(launch_vm("web", "/local/web", format_image("/local/web", "web", "is_local: true")),
+              "accepted");
+  }
+  void replace_chain(const std::vector<std::string>& chain) {
+    execute(make_definition_command("web", make_chain_xml(chain, false), true));
+  }
+};
+
+TEST_F(LocalImageTest, OverlayOnSharedStorageKeepsThePinAlsoWithoutBackingStore) {
+  execute(make_devices_command(get_vm("web"), make_chain_xml({"/images/overlay", "/local/web"})));
+  replace_chain({"/images/overlay"});
+  EXPECT_FALSE(can_fail_over("web"));
+}
+
+TEST_F(LocalImageTest, CopyToSharedStorageEndsThePin) {
+  ASSERT_EQ(claim_images("web", format_image("/images/copy", "copy")), "accepted");
+  execute(make_devices_command(get_vm("web"), make_chain_xml({"/images/copy"})));
+  EXPECT_TRUE(can_fail_over("web"));
+}
+
+TEST_F(LocalImageTest, OtherNameKeepsThePin) {
+  replace_chain({"/link/web"});
+  EXPECT_FALSE(can_fail_over("web"));
+}
+
+TEST_F(LocalImageTest, EditThatNamesSharedStorageEndsThePin) {
+  replace_chain({"/images/web"});
+  EXPECT_TRUE(can_fail_over("web"));
+}
+
+TEST_F(LocalImageTest, ConfirmationEndsThePin) {
+  ASSERT_FALSE(can_fail_over("web"));
+  execute("confirm_disks { vm: 'web' }");
+  settle();
+  EXPECT_EQ(get_vm("web").state, VmState::kRunning);
+}
+
+TEST_F(DiskRecordsTest, PendingDefinitionDoesNotStartOnTheTargetOfAnUnfinishedMirror) {
+  std::string xml = make_chain_xml({"/images/db"});
+  xml.insert(xml.find("<target"),
+             "<mirror unready-epoch='1'><source file='/images/copy'/></mirror>");
+  execute(make_devices_command(get_vm("db"), xml));
+  execute(make_definition_command("db", make_chain_xml({"/images/copy"}), true));
+  switch_vm("disable", "db");
+  switch_vm("enable", "db");
+  EXPECT_THAT(claim_images("db", format_image("/images/copy", "copy")),
+              HasSubstr("lacks the writes"));
+}
+
+TEST_F(DiskRecordsTest, AdoptionSupersedesTheImageThatTheDomainLeftWhileItWasReleased) {
+  const std::string host = locate_vm("db");
+  execute("release_vm { vm: 'db' }");
+  execute(
+      fmt::format("report_guest {{ host: {} vm: {} epoch: {} condition {{ release: 'defined' }} }}",
+                  get_vm("db").host, get_vm("db").id, get_vm("db").epoch));
+  report_instance(host, "db", InstancePhase::kStopped);
+  cluster_pb::Command adoption = make_definition_command("db", make_chain_xml({"/images/copy"}));
+  adoption.mutable_apply_vms()->mutable_vms(0)->set_adopt_host(host);
+  execute(adoption);
+  ASSERT_NE(find_record("/images/db"), nullptr);
+  EXPECT_EQ(find_record("/images/db")->superseded_by(), "/images/copy");
+}
+
 TEST_F(DiskRecordsTest, RestoreDisablesAVmWhoseImageCannotHoldALabel) {
   ASSERT_EQ(launch_vm("web", "/dev/sdb", format_image("/dev/sdb", "wwid:1")), "accepted");
   ASSERT_EQ(claim_images("db", format_image("/images/db", "db", "can_hold_label: true")),

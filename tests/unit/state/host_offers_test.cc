@@ -8,7 +8,7 @@
 #include "core/state/rules/eligibility.h"
 #include "core/state/rules/resource_pools.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "unit/state/cluster_fixture.h"
+#include "unit/state/disk_fixture.h"
 
 namespace qfence {
 namespace {
@@ -76,6 +76,7 @@ TEST_F(HostOffersTest, VmWithALocalDiskStartsOnNoOtherMachine) {
   start_vm("db", "r1-h1", 1024,
            "libvirt_xml: \"<domain><devices><disk type='file'><source "
            "file='/images/db'/></disk></devices></domain>\"");
+  execute(make_claim_command(get_vm("db"), format_image("/images/db", "db", "is_local: true")));
   for (const std::string host : {"r1-h1", "r1-h2", "r2-h1"}) {
     report_offers(host, "'local directory /images', 'boot-id " + host + "'");
   }

@@ -1,6 +1,6 @@
 #include "core/state/rules/eligibility.h"
 #include "unit/known_issues/known_issue.h"
-#include "unit/state/cluster_fixture.h"
+#include "unit/state/disk_fixture.h"
 #include "unit/state/restored_state.h"
 
 namespace qfence {
@@ -13,6 +13,7 @@ class LocalDiskTest : public ClusterFixture {
     start_vm("db", "r2-h1", 1024,
              "libvirt_xml: \"<domain><devices><disk type='file'><source "
              "file='/images/db'/></disk></devices></domain>\"");
+    execute(make_claim_command(get_vm("db"), format_image("/images/db", "db", "is_local: true")));
     for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
       report_local_directory(*this, host);
     }
@@ -100,10 +101,12 @@ TEST_F(LocalDiskTest, OtherMachineJoinsUnderTheNameOfTheRemovedHost) {
   }
 }
 
-// db runs on r2-h1, which has not probed the directory of its image.
+// db runs on r2-h1, which has not probed the directory of its image. Feature version 2 has no
+// record of images.
 class UnprobedDirectoryTest : public ClusterFixture {
  protected:
   UnprobedDirectoryTest() {
+    lower_feature_version(2);
     start_vm("db", "r2-h1", 1024,
              "libvirt_xml: \"<domain><devices><disk type='file'><source "
              "file='/images/db/root'/></disk></devices></domain>\"");
@@ -403,11 +406,6 @@ class BlockDeviceTest : public UnprobedDirectoryTest {
 
 TEST_F(BlockDeviceTest, VmOnAnUndeclaredSanRecovers) {
   EXPECT_TRUE(recovers_with_device("/dev/san/web"));
-}
-
-TEST_F(BlockDeviceTest, KnownIssueVmOnALocalLogicalVolumeWaitsForItsHost) {
-  CHECK_KNOWN_ISSUE(!recovers_with_device("/dev/local/web"),
-                    "no host reports whether a block device is local");
 }
 
 }  // namespace

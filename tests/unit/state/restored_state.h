@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/state/backup.h"
+#include "core/state/guests/block_service_disks.h"
 #include "core/state/restore.h"
 
 namespace qfence {
@@ -16,6 +17,11 @@ inline Result<ClusterState> restore_on_same_hosts(const cluster_pb::Backup& back
 inline Result<ClusterState> restore_on_same_hosts(std::string_view bytes) {
   return decode_backup(bytes).and_then(
       [](const cluster_pb::Backup& backup) { return restore_on_same_hosts(backup); });
+}
+
+inline std::vector<std::string> list_opened_exports(const ClusterState& state,
+                                                    std::string_view vm_name) {
+  return list_opened_exports(state, *state.find_vm(vm_name));
 }
 
 }  // namespace qfence

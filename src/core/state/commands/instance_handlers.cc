@@ -8,7 +8,7 @@
 #include "core/state/guests/guest_status.h"
 #include "core/state/guests/guest_texts.h"
 #include "core/state/guests/migration_abort.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/local_disk_pins.h"
 #include "core/state/restart_batch.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/vm_lifecycle.h"

@@ -13,7 +13,7 @@
 #include "core/state/datastores/slot_volume.h"
 #include "core/state/disks/disk_replacement.h"
 #include "core/state/guests/guest_status.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/local_disk_pins.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "core/state/vm_selection.h"
@@ -171,7 +171,7 @@ Status change_vm(Transaction& transaction, const Vm& existing, SpecPointer store
   const bool is_enabled = existing.is_enabled != is_toggled;
   if (!google::protobuf::util::MessageDifferencer::Equals(spec, existing.get_latest_spec())) {
     const ClusterState& state = transaction.get_state();
-    const bool was_pinned = state.has_feature_version(2) && uses_pinned_directory(state, existing);
+    const bool was_pinned = has_local_disk_pins(state) && uses_pinned_directory(state, existing);
     transaction.update_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
     if (was_pinned) {
       transfer_local_disk_pin(state, transaction.get_data().vms.get_mutable(id.get_value()));

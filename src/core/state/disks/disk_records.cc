@@ -131,12 +131,17 @@ bool drop_images(VmDisks& disks, const auto& is_unused) {
   return !sources.empty();
 }
 
+// Outdates every earlier confirmation of `image`.
+void supersede_image(VmDisks& disks, Image& image, const std::string& successor) {
+  disks.set_generation(disks.generation() + 1);
+  image.set_superseded_by(successor);
+  image.set_superseded_generation(disks.generation());
+}
+
 void end_image_job(VmDisks& disks, Image& image) {
   // The pending definition must not start on a copy that the guest has not switched to.
   if (image.is_job_target() && image.is_pending() && !disks.disks().empty()) {
-    disks.set_generation(disks.generation() + 1);
-    image.set_superseded_by(disks.disks(0).top_image());
-    image.set_superseded_generation(disks.generation());
+    supersede_image(disks, image, disks.disks(0).top_image());
   }
   image.clear_is_job_target();
 }
@@ -186,12 +191,18 @@ void bind_definitions(const VmDefinitions& definitions, VmDisks& disks) {
   const std::map<std::string, WritableDisk> current_images = index_images(current);
   std::map<std::string, WritableDisk> images = current_images;
   images.merge(index_images(*definitions.latest.summary));
+  const std::string previous_top = disks.disks().empty() ? "" : disks.disks(0).top_image();
   bind_disks(current, disks);
   for (const auto& [source, named] : images) {
     Image& image = ensure_image(disks, source);
     const bool is_pending = !current_images.contains(source);
     if (is_pending && image.is_discovered()) {
       continue;
+    }
+    // It was the target of a <mirror>, and is complete only if the guest has switched to it.
+    if (image.role() == Image::AUXILIARY && !image.is_discovered() && !image.is_pending() &&
+        named.role == ImageRole::kSource && !previous_top.empty()) {
+      supersede_image(disks, image, previous_top);
     }
     image.set_role(get_record_role(named.role));
     image.set_is_shareable(named.is_shareable);
@@ -251,6 +262,12 @@ void update_disk_records(StateData& data, const Vm& vm, const DiskEvents& events
     return;
   }
   VmDisks disks = stored;
+  // Plain libvirt may have switched the disks of a domain that returns.
+  if (const VmId released_id = data.disk_table.find_released_vm(vm.get_name());
+      stored.vm() == 0 && released_id.is_set() && vm.origin == InstanceOrigin::kAdoption) {
+    disks = data.disk_table.get_disks(released_id);
+    data.disk_table.erase_record(released_id);
+  }
   disks.set_vm(vm.id.get_value());
   disks.set_vm_name(vm.get_name());
   if (events.has_followed_guest) {
@@ -272,19 +289,20 @@ void update_disk_records(StateData& data, const Vm& vm, const DiskEvents& events
   data.disk_table.insert_record(std::move(disks));
 }
 
-void retire_disks(VmDisks& disks) {
-  disks.clear_disks();
+void store_retired_disks(StateData& data, VmDisks disks, bool is_released) {
+  DiskTable& table = data.disk_table;
+  if (!is_released) {
+    disks.clear_disks();
+  }
   disks.clear_problem();
-  erase_images(disks, [](const Image& image) { return !is_superseded(image); });
+  erase_images(disks, [&](const Image& image) {
+    return !is_superseded(image) && !has_top_image(disks, image.source());
+  });
   for (Image& image : *disks.mutable_images()) {
     image.clear_is_job_target();
     unbind_image(image);
+    image.set_role(Image::FORMER);
   }
-}
-
-void store_retired_disks(StateData& data, VmDisks disks) {
-  DiskTable& table = data.disk_table;
-  retire_disks(disks);
   if (disks.images().empty()) {
     table.erase_record(VmId(disks.vm()));
     return;

@@ -26,10 +26,9 @@ void update_disk_records(StateData& data, const Vm& vm, const DiskEvents& events
 bool release_images(cluster_pb::VmDisks& disks, const std::set<std::string>& sources);
 // Erases each discovered image whose parent the VM no longer uses.
 void erase_orphaned_images(cluster_pb::VmDisks& disks);
-// Keeps only the superseded images, for a VM that is deleted.
-void retire_disks(cluster_pb::VmDisks& disks);
-// Inserts `disks` as the record of a deleted VM, and bounds the number of those.
-void store_retired_disks(StateData& data, cluster_pb::VmDisks disks);
+// Inserts the superseded images of `disks` as the record of a deleted VM, and bounds the number of
+// those. With is_released it also keeps the disks, for the domain's next adoption.
+void store_retired_disks(StateData& data, cluster_pb::VmDisks disks, bool is_released);
 
 // Returns the violated invariant of the VM's record, or an empty string.
 std::string_view find_disk_violation(const ClusterState& state, const Vm& vm);

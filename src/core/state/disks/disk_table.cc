@@ -1,6 +1,7 @@
 #include "core/state/disks/disk_table.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace qfence {
 namespace {
@@ -10,8 +11,11 @@ using cluster_pb::VmDisks;
 using Use = DiskTable::Use;
 using IndexEntries = std::set<std::pair<std::string, Use>>;
 
+constexpr std::uint64_t kBitsPerWord = 64;
+
 // Two images overlap if a lookup key of one is an index key of the other. The first character
 // separates the kinds: 's' is a source, 'k' a storage key, 'a' an alias key, 'c' a container key.
+// The index also has 'n' for the name of a released VM.
 std::vector<std::string> list_keys(const Image& image, bool is_lookup) {
   const cluster_pb::ResolvedImage& resolved = image.resolved();
   std::vector keys{"s" + image.source()};
@@ -45,6 +49,9 @@ std::vector<Use> list_uses(const Image& image) {
 
 IndexEntries collect_index_entries(const VmDisks& disks) {
   IndexEntries entries;
+  if (is_released_record(disks)) {
+    entries.emplace("n" + disks.vm_name(), Use::kFormer);
+  }
   for (const Image& image : disks.images()) {
     for (const std::string& key : list_keys(image, false)) {
       for (const Use use : list_uses(image)) {
@@ -91,6 +98,11 @@ bool is_pinning(const Image& image) {
          (image.role() != Image::AUXILIARY || image.is_discovered());
 }
 
+bool is_released_record(const VmDisks& disks) {
+  return !disks.disks().empty() &&
+         std::ranges::count(disks.images(), Image::FORMER, &Image::role) == disks.images_size();
+}
+
 bool is_written(const Image& image) {
   return image.role() == Image::TOP || image.role() == Image::AUXILIARY || image.is_job_target();
 }
@@ -110,15 +122,11 @@ void DiskTable::insert_record(VmDisks disks) {
   IndexEntries obsolete_entries = collect_index_entries(get_disks(vm));
   for (const auto& entry : collect_index_entries(disks)) {
     if (obsolete_entries.erase(entry) == 0) {
-      users_.get_mutable(entry.first).get_mutable().emplace(entry.second, vm);
+      set_membership(entry.first, entry.second, vm, true);
     }
   }
   for (const auto& [key, use] : obsolete_entries) {
-    Users& users = users_.get_mutable(key).get_mutable();
-    users.erase({use, vm});
-    if (users.empty()) {
-      users_.erase(key);
-    }
+    set_membership(key, use, vm, false);
   }
   records_.get_mutable(vm.get_value()) = std::move(disks);
 }
@@ -132,22 +140,53 @@ void DiskTable::erase_record(VmId vm) {
   }
 }
 
+void DiskTable::set_membership(const std::string& key, Use use, VmId vm, bool is_member) {
+  Users& users = users_.get_mutable(key);
+  const Users::key_type word(use, vm.get_value() / kBitsPerWord);
+  const std::uint64_t bit = std::uint64_t{1} << (vm.get_value() % kBitsPerWord);
+  users[word] = is_member ? users[word] | bit : users[word] & ~bit;
+  if (users[word] == 0) {
+    users.erase(word);
+  }
+  if (users.empty()) {
+    users_.erase(key);
+  }
+}
+
+VmId DiskTable::find_user(const std::string& key, Use use,
+                          const std::function<bool(VmId)>& matches) const {
+  const Users* users = users_.find(key);
+  if (users == nullptr) {
+    return {};
+  }
+  for (auto word = users->lower_bound({use, 0}); word != users->end() && word->first.first == use;
+       ++word) {
+    for (std::uint64_t bits = word->second; bits != 0; bits &= bits - 1) {
+      if (const VmId vm(word->first.second * kBitsPerWord + std::countr_zero(bits)); matches(vm)) {
+        return vm;
+      }
+    }
+  }
+  return {};
+}
+
+VmId DiskTable::find_released_vm(const std::string& name) const {
+  return find_user("n" + name, Use::kFormer, [](VmId) { return true; });
+}
+
 DiskTable::User DiskTable::find_other_user(VmId vm, const Image& image, Use use,
                                            const std::function<bool(const User&)>& matches) const {
+  User user;
+  const auto has_matching_image = [&](VmId id) {
+    return id != vm && std::ranges::any_of(get_disks(id).images(), [&](const Image& other) {
+             user = {id, &other};
+             return std::ranges::count(list_uses(other), use) != 0 && have_overlap(image, other) &&
+                    (!matches || matches(user));
+           });
+  };
   for (const std::string& key : list_keys(image, true)) {
-    const CopyOnWrite<Users>* users = users_.find(key);
-    if (users == nullptr) {
-      continue;
-    }
-    for (auto entry = (*users)->lower_bound({use, VmId()});
-         entry != (*users)->end() && entry->first == use; ++entry) {
-      for (const Image& other : get_disks(entry->second).images()) {
-        if (const User user{entry->second, &other};
-            user.vm != vm && std::ranges::count(list_uses(other), use) != 0 &&
-            have_overlap(image, other) && (!matches || matches(user))) {
-          return user;
-        }
-      }
+    if (find_user(key, use, has_matching_image).is_set()) {
+      return user;
     }
   }
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <set>
 #include <string>
@@ -25,6 +26,8 @@ void erase_images(cluster_pb::VmDisks& disks,
 inline bool is_superseded(const cluster_pb::Image& image) { return !image.superseded_by().empty(); }
 // Whether the VM can start only where it reaches the local storage that has `image`.
 bool is_pinning(const cluster_pb::Image& image);
+// Whether `disks` has disks, but only former images: its domain runs under plain libvirt.
+bool is_released_record(const cluster_pb::VmDisks& disks);
 // Whether an instance of the VM may write `image`.
 bool is_written(const cluster_pb::Image& image);
 // Whether the two have one source, or overlap as ResolvedImage describes.
@@ -48,16 +51,24 @@ class DiskTable {
   void insert_record(cluster_pb::VmDisks disks);
   void erase_record(VmId vm);
 
+  // Returns the id that the released VM `name` had, or an unset one.
+  VmId find_released_vm(const std::string& name) const;
   // Returns a record of a VM other than `vm` that has this `use`, overlaps `image` and satisfies
   // `matches`, if that is set. User::image is null if there is none. It scans no other records.
   User find_other_user(VmId vm, const cluster_pb::Image& image, Use use,
                        const std::function<bool(const User&)>& matches = {}) const;
 
  private:
-  using Users = std::set<std::pair<Use, VmId>>;
+  // By use and by VM id divided by 64: one bit for each VM. So the readers of a template are cheap
+  // to copy, which the first change after each copy of the state does.
+  using Users = boost::container::flat_map<std::pair<Use, std::uint32_t>, std::uint64_t>;
+
+  void set_membership(const std::string& key, Use use, VmId vm, bool is_member);
+  // Returns the first VM with this `use` of `key` that satisfies `matches`, or an unset id.
+  VmId find_user(const std::string& key, Use use, const std::function<bool(VmId)>& matches) const;
 
   ChunkedTable<cluster_pb::VmDisks> records_;
-  ChunkedMap<CopyOnWrite<Users>, 32'768> users_;  // By source, and by each kind of key.
+  ChunkedMap<Users, 32'768> users_;  // By source, and by each kind of key.
 };
 
 }  // namespace qfence

@@ -59,7 +59,7 @@ HostId find_restored_host(const ClusterState& state, const cluster_pb::Backup& b
 }
 
 Status restore_disks(const cluster_pb::Backup& backup, Transaction& transaction) {
-  const ClusterState& state = transaction.get_state();
+  const ClusterState state = transaction.get_state();
   StateData& data = transaction.get_data();
   const std::map<std::string_view, const VmDisks*> records = index_live_records(backup);
   for (const Vm& vm : state.get_vms()) {
@@ -71,13 +71,15 @@ Status restore_disks(const cluster_pb::Backup& backup, Transaction& transaction)
     } else if (!vm.spec->libvirt_xml().empty()) {
       data.disk_table.insert_record(derive_disks(state, vm, true));
     }
+    clear_version_2_records(data, vm.id);
   }
   for (const VmDisks& original : backup.disks()) {
     if (original.vm() == 0) {
       VmDisks disks = restore_record(state, backup, original);
       data.last_vm_id = data.last_vm_id.get_next();
       disks.set_vm(data.last_vm_id.get_value());
-      store_retired_disks(data, std::move(disks));
+      const bool is_released = is_released_record(disks);
+      store_retired_disks(data, std::move(disks), is_released);
     }
   }
   return {};

@@ -34,6 +34,18 @@ void record_opened_exports(const DefinitionIndex& index, Vm& vm) {
   }
 }
 
+std::vector<std::string> list_opened_exports(const ClusterState& state, const Vm& vm) {
+  std::vector<std::string> names = *vm.opened_exports;
+  for (const cluster_pb::Image& image : state.get_data().disk_table.get_disks(vm.id).images()) {
+    if (std::string name = get_shard_export(image.source());
+        !name.empty() && image.role() < cluster_pb::Image::FORMER &&
+        (image.was_written() || image.role() == cluster_pb::Image::BACKING)) {
+      names.push_back(std::move(name));
+    }
+  }
+  return names;
+}
+
 std::vector<std::string> list_contested_exports(const ClusterState& state, const Vm& vm) {
   std::vector<std::string> names = state.get_data().definition_index.get_server_exports(vm.id);
   std::erase_if(names, [&](const std::string& name) {

@@ -6,7 +6,7 @@
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/guest_texts.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/local_disk_pins.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -179,7 +179,11 @@ std::vector<const Vm*> list_vms_with_problem(const ClusterState& state) {
 }
 
 DeviceRules get_device_rules(const ClusterState& state) {
-  return state.has_feature_version(2) ? DeviceRules::kCurrent : DeviceRules::kFeatureVersion1;
+  if (state.has_feature_version(3)) {
+    return DeviceRules::kCurrent;
+  }
+  return state.has_feature_version(2) ? DeviceRules::kFeatureVersion2
+                                      : DeviceRules::kFeatureVersion1;
 }
 
 bool awaits_adoption(const ClusterState& state, const Vm& vm) {
@@ -314,7 +318,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ExpectDisk& com
   QFENCE_RETURN_IF_ERROR(xml);
   const std::string& pending_xml = (*vm)->get_latest_spec().libvirt_xml();
   const std::string pending_target =
-      rules == DeviceRules::kCurrent
+      rules >= DeviceRules::kFeatureVersion2
           ? find_pending_target(pending_xml, stored_xml, command.target(), command.vm())
           : command.target();
   const std::string latest_xml =

@@ -3,8 +3,9 @@
 #include <map>
 #include <ranges>
 
+#include "core/state/disks/local_storage.h"
 #include "core/state/guests/block_service_disks.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/local_disk_pins.h"
 
 namespace qfence {
 namespace {

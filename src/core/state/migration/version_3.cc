@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "core/state/disks/disk_records.h"
+#include "core/state/disks/local_storage.h"
 #include "core/state/guests/block_service_disks.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/local_disk_pins.h"
 
 namespace qfence {
 
@@ -34,13 +35,25 @@ cluster_pb::VmDisks derive_disks(const ClusterState& state, const Vm& vm, bool h
   return disks;
 }
 
+void clear_version_2_records(StateData& data, VmId id) {
+  Vm& vm = data.vms.get_mutable(id.get_value());
+  vm.local_disk = {};
+  if (!vm.spec->libvirt_xml().empty()) {
+    vm.opened_exports = {};
+  }
+}
+
 void derive_all_disks(Transaction& transaction) {
-  const ClusterState& state = transaction.get_state();
-  for (const Vm& vm : state.get_vms()) {
+  const ClusterState previous = transaction.get_state();
+  for (const Vm& vm : previous.get_vms()) {
     if (!vm.get_latest_spec().libvirt_xml().empty()) {
       transaction.get_data().disk_table.insert_record(
-          derive_disks(state, vm, vm.epoch.is_set() || vm.previous_host.is_set()));
+          derive_disks(previous, vm, vm.epoch.is_set() || vm.previous_host.is_set()));
+      clear_version_2_records(transaction.get_data(), vm.id);
     }
+  }
+  for (const Host& host : previous.get_hosts()) {
+    release_unsafe_reservations(transaction, host.id);
   }
 }
 

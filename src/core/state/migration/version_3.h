@@ -10,7 +10,10 @@ namespace qfence {
 // Vm::opened_exports. Without has_run, only the opened exports count as written.
 cluster_pb::VmDisks derive_disks(const ClusterState& state, const Vm& vm, bool has_run);
 
-// Inserts them for each libvirt VM.
+// Clears what the derived records replace.
+void clear_version_2_records(StateData& data, VmId id);
+
+// Does both for each libvirt VM.
 void derive_all_disks(Transaction& transaction);
 
 }  // namespace qfence

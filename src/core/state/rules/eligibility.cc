@@ -4,7 +4,8 @@
 
 #include "base/text.h"
 #include "core/state/datastores/storage_access.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/disks/local_storage.h"
+#include "core/state/migration/local_disk_pins.h"
 #include "core/state/rules/resource_pools.h"
 #include "formats/domain_xml/host_offers.h"
 
@@ -24,7 +25,8 @@ void set_machine(const ClusterState& state, HostId id, const std::string& record
 }
 
 void add_local_disk(const ClusterState& state, const Vm& vm, HostRequirements& requirements) {
-  if (const std::optional<cluster_pb::LocalDisk> disk = find_local_disk(state, vm)) {
+  if (const std::optional<cluster_pb::LocalDisk> disk =
+          state.has_feature_version(3) ? std::nullopt : find_local_disk(state, vm)) {
     requirements.local_directory = disk->directory();
     set_machine(state, HostId(disk->host_id()), disk->boot_id(), requirements);
   }

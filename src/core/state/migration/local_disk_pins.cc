@@ -1,9 +1,8 @@
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/local_disk_pins.h"
 
 #include <set>
 
-#include "core/state/rules/eligibility.h"
-#include "core/state/vm_lifecycle.h"
+#include "core/state/disks/local_storage.h"
 #include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
@@ -30,32 +29,15 @@ void add_written_images(const ClusterState& state, const Vm& vm, cluster_pb::Loc
 
 }  // namespace
 
+bool has_local_disk_pins(const ClusterState& state) {
+  return state.has_feature_version(2) && !state.has_feature_version(3);
+}
+
 bool is_reported_as_local(const cluster_pb::LocalDisk& disk) {
   return !disk.directory().empty() && !disk.is_presumed();
 }
 
 HostId get_latest_host(const Vm& vm) { return vm.host.is_set() ? vm.host : vm.previous_host; }
-
-bool may_be_local_directory(const Host& host, std::string_view offer) {
-  if (get_offer_kind(offer) != offer_kind::kDirectory || lacks_offer(*host.offers, offer)) {
-    return false;
-  }
-  if (has_offer_entry(*host.offers, kLocalOfferPrefix, offer)) {
-    return true;
-  }
-  if (has_offer_entry(*host.offers, kSharedOfferPrefix,
-                      std::string(offer).append(kSingleDirectorySuffix))) {
-    return false;
-  }
-  const std::string prefix = fmt::format("{}{} ", kSharedOfferPrefix, offer_kind::kDirectory);
-  for (std::string_view path = offer.substr(std::min(offer.find('/'), offer.size())); !path.empty();
-       path = path.substr(0, path.rfind('/'))) {
-    if (has_offer_entry(*host.offers, prefix, path)) {
-      return false;
-    }
-  }
-  return true;
-}
 
 bool has_pinned_backing_image(const ClusterState& state, const Vm& vm) {
   return !vm.local_disk->directory().empty() &&
@@ -115,7 +97,7 @@ std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, 
 }
 
 void pin_local_disk(const ClusterState& state, Vm& vm) {
-  if (!state.has_feature_version(2) || vm.state != VmState::kRunning) {
+  if (!has_local_disk_pins(state) || vm.state != VmState::kRunning) {
     return;
   }
   cluster_pb::LocalDisk disk = make_local_disk_pin(state, vm, state.find_host(vm.host));
@@ -155,36 +137,12 @@ void transfer_local_disk_pin(const ClusterState& state, Vm& vm) {
 }
 
 void pin_local_disks(Transaction& transaction, HostId host) {
+  if (transaction.get_state().has_feature_version(3)) {
+    return;
+  }
   for (const VmId id : transaction.get_state().get_vm_ids(host)) {
     pin_local_disk(transaction.get_state(), transaction.get_data().vms.get_mutable(id.get_value()));
   }
-}
-
-void release_unsafe_reservations(Transaction& transaction, HostId host) {
-  const ClusterState& state = transaction.get_state();
-  const auto ids = state.get_vm_ids(host);
-  for (const VmId id : std::vector(ids.begin(), ids.end())) {
-    if (const Vm& vm = *state.find_vm(id); state.has_feature_version(2) && vm.target_host == host &&
-                                           vm.migration_phase == MigrationPhase::kNone &&
-                                           may_boot_other_copy(state, vm, *state.find_host(host))) {
-      transaction.update_vm(id, release_target);
-    }
-  }
-}
-
-std::vector<std::string> merge_local_offers(const ClusterState& state, HostId host,
-                                            std::vector<std::string> offers) {
-  const auto is_boot_id = [](const std::string& offer) {
-    return get_offer_kind(offer) == offer_kind::kBootId;
-  };
-  if (state.has_feature_version(2) && std::ranges::none_of(offers, is_boot_id)) {
-    std::ranges::copy_if(*state.find_host(host)->offers, std::back_inserter(offers),
-                         [&](const std::string& offer) {
-                           return is_boot_id(offer) || offer.starts_with(kLocalOfferPrefix) ||
-                                  offer.starts_with(kSharedOfferPrefix);
-                         });
-  }
-  return normalize_offers(std::move(offers));
 }
 
 }  // namespace qfence
