@@ -31,6 +31,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Rack relays](rack-relays.md)
 - [The node: relays, requests and the leader's state](node.md)
 - [The leader evaluates a request, and replicas apply its effect](state-deltas.md)
+- [Disks are records](disk-records.md)
 - [Peer transport](peer-transport.md)
 - [Peer authentication](peer-authentication.md)
 
