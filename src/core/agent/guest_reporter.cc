@@ -22,7 +22,9 @@ SupervisorDirectives make_directives(const ClusterState& state, const Host& host
   const std::uint32_t interval_ms = spec.has_guest_restart_interval_ms()
                                         ? spec.guest_restart_interval_ms()
                                         : kDefaultRestartIntervalMs;
-  const bool was_hung = vm.failure_detail->starts_with(failure_prefix::kGuestHung);
+  const bool was_hung = state.has_feature_version(3)
+                            ? vm.was_guest_hung
+                            : vm.failure_detail->starts_with(failure_prefix::kGuestHung);
   SupervisorDirectives directives;
   directives.set_feature_version(state.get_data().metadata->feature_version);
   directives.set_awaits_inspection(!get_required_datastores(state, vm).empty() &&

@@ -82,6 +82,21 @@ InstanceReport classify_stop(InstanceReport report) {
   return report;
 }
 
+cluster_pb::ReportInstance::FailureKind get_reported_failure_kind(const InstanceReport& report) {
+  const auto has_kind = [&](FailureKind kind, std::string_view version_2_prefix) {
+    return report.phase == InstancePhase::kStopped &&
+           (report.attributes.contains(kStatusAttribute)
+                ? decode_supervisor_status(report).failure_kind() == kind
+                : report.detail.starts_with(version_2_prefix));
+  };
+  if (has_kind(Failure::UNSAFE, failure_prefix::kUnsafeStart)) {
+    return cluster_pb::ReportInstance::UNSAFE_START;
+  }
+  return has_kind(Failure::GUEST_HUNG, failure_prefix::kGuestHung)
+             ? cluster_pb::ReportInstance::GUEST_HUNG
+             : cluster_pb::ReportInstance::OTHER;
+}
+
 InstanceAttributes encode_directives(const SupervisorDirectives& directives) {
   return {{kDirectivesAttribute, directives.SerializeAsString()}};
 }

@@ -6,6 +6,7 @@
 
 #include "base/host_runtime.h"
 #include "core/agent/supervisor.pb.h"
+#include "core/state/cluster.pb.h"
 
 namespace qfence {
 
@@ -20,6 +21,8 @@ inline constexpr const char* kDirectivesAttribute = "directives";
 SupervisorStatus decode_supervisor_status(const InstanceReport& report);
 // Gives a stop the StopCause and the detail for the kind of its failure.
 InstanceReport classify_stop(InstanceReport report);
+// `report` is a result of classify_stop().
+cluster_pb::ReportInstance::FailureKind get_reported_failure_kind(const InstanceReport& report);
 
 InstanceAttributes encode_directives(const SupervisorDirectives& directives);
 // For a supervisor of 0.6.0, whose latest report is `report`.

@@ -94,6 +94,8 @@ class VmAgent::Reconciliation {
       report.detail = "it was killed, because another cluster has claimed its datastore";
     }
     output_.reports.push_back(make_report_command(host_.id, host_.incarnation, report));
+    output_.reports.back().mutable_report_instance()->set_failure_kind(
+        get_reported_failure_kind(report));
     return true;
   }
 

@@ -97,7 +97,7 @@ QFENCE_DEFINE_FIELDS(Vm, cluster_pb::StoredVm, id, version, state, cause, origin
                      epoch, target_host, highest_epoch, previous_host, state_since_ms,
                      queued_since_ms, backoff_end_ms, io_drain_end_ms, restart_count,
                      relocate_count, migration_bandwidth_mib_s, migration_address, failure_detail,
-                     is_stop_forced, overdue_detail, failure_id, stays_stopped,
+                     is_stop_forced, overdue_detail, failure_id, stays_stopped, was_guest_hung,
                      reserves_latest_size, running_since_ms, readiness, is_boot_timed,
                      readiness_since_ms, readiness_detail, unready_failure_id);
 QFENCE_DEFINE_FIELDS(FenceRecord, cluster_pb::StoredFence, incarnation, revocation_reason,

@@ -116,6 +116,7 @@ struct Vm {
   bool is_stop_forced = false;  // The current instance is killed without a guest shutdown.
   // It has ha=false and has failed. It is stopped once its migration's target is.
   bool stays_stopped = false;
+  bool was_guest_hung = false;        // That ended its previous instance. From feature version 3.
   bool reserves_latest_size = false;  // target_host is reserved for pending_spec.
 
   HostId host;  // Set exactly in kStarting, kRunning, kStopping and kMigrating.

@@ -132,6 +132,7 @@ bool should_avoid_previous_host(const Vm& vm) {
 
 void set_cause(Vm& vm, VmCause cause, std::string_view failure_detail) {
   vm.cause = cause;
+  vm.was_guest_hung = false;
   vm.failure_detail = {};
   if (!failure_detail.empty()) {
     vm.failure_detail.get_mutable() = sanitize_text(failure_detail);

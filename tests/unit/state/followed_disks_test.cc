@@ -30,7 +30,7 @@ class FollowedDisksTest : public ClusterFixture {
     const Vm& vm = get_vm("db");
     execute(fmt::format(
         "report_instance {{ host: {} incarnation: {} vm: {} epoch: {} phase: {} stop_cause: {} "
-        "detail: 'unsafe: {}' }}",
+        "failure_kind: UNSAFE_START detail: '{}' }}",
         vm.host, get_state().find_host(vm.host)->incarnation, vm.id, vm.epoch,
         static_cast<int>(InstancePhase::kStopped), static_cast<int>(StopCause::kStartFailed),
         reason));
@@ -69,6 +69,22 @@ TEST_F(FollowedDisksTest, CorrectionOfAnUncertainTopImageOutdatesOtherInventorie
     EXPECT_THAT(get_refusal(make_inventory("db", add_revision(make_xml("/copy"), revision))),
                 HasSubstr("writes would be lost"));
   }
+}
+
+TEST_F(FollowedDisksTest, OnlyTheKindOfAFailureDecidesItsEffect) {
+  const auto report_failure = [&](std::string_view fields) {
+    const Vm& vm = get_vm("db");
+    submit_for_host("report_instance", locate_vm("db"),
+                    fmt::format("vm: {} epoch: {} phase: {} {}", vm.id, vm.epoch,
+                                static_cast<int>(InstancePhase::kStopped), fields));
+    advance_time(60'000);
+    settle();
+    ASSERT_EQ(get_vm("db").state, VmState::kRunning);
+  };
+  report_failure("failure_kind: GUEST_HUNG");
+  EXPECT_TRUE(get_vm("db").was_guest_hung);
+  report_failure("detail: 'unsafe: the guest hung: a name from the XML'");
+  EXPECT_FALSE(get_vm("db").was_guest_hung);
 }
 
 TEST_F(FollowedDisksTest, ClaimsJobTargetAndBackingImageUntilTheDomainLeavesThem) {

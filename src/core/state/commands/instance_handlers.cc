@@ -88,6 +88,13 @@ ReportEffect classify_report(const ClusterState& state, HostId host, const Insta
   }
 }
 
+bool is_unsafe_start(const ClusterState& state, const cluster_pb::ReportInstance& report) {
+  return state.has_feature_version(3)
+             ? report.failure_kind() == cluster_pb::ReportInstance::UNSAFE_START
+             : state.has_feature_version(2) &&
+                   report.detail().starts_with(failure_prefix::kUnsafeStart);
+}
+
 VmCause get_failure_cause(StopCause cause) {
   switch (cause) {
     case StopCause::kStartFailed:
@@ -261,8 +268,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
     if (keeps_host && vm.state == VmState::kQueued) {
       reassign_vm(vm, host_id);
     }
+    vm.was_guest_hung |= effect == ReportEffect::kInstanceFailed &&
+                         command.failure_kind() == cluster_pb::ReportInstance::GUEST_HUNG;
     if (effect == ReportEffect::kInstanceFailed && vm.awaits_start() &&
-        report.detail.starts_with(failure_prefix::kUnsafeStart) && state.has_feature_version(2)) {
+        is_unsafe_start(state, command)) {
       release_target(vm);
       vm.state = VmState::kError;
     }

@@ -9,7 +9,7 @@ namespace qfence {
 // The value of GuestCondition.release once the domain has a persistent definition.
 inline constexpr const char* kReleaseDefined = "defined";
 
-// Of Vm::failure_detail.
+// Of Vm::failure_detail. From feature version 3, ReportInstance.failure_kind decides instead.
 namespace failure_prefix {
 
 // Set by the agent below feature version 1, where each failed start is repeated on the same host.
