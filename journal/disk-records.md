@@ -47,6 +47,8 @@ Reasoning, before any test, found these:
 - A pending definition can name a copy that never completes. The end of that job supersedes the copy.
 - An adoption must skip the check without confirming: if it fails, a later launch would use the confirmation.
 
+The tests of the `<obsolete>` elements showed what keys cannot do: one NBD export under two addresses has two. So a pending image remembers which one it replaces, and without keys counts as another name of it.
+
 In the simulator, 20 of the first 293 seeds failed, because the workload added removed VMs again with their first image. The refusal was right.
 
 ## Cost
@@ -66,6 +68,6 @@ One process, `-O2`, CPU time, one run each on a loaded machine. Every VM has an 
 
 ## What remains
 
-The state's side did not shrink. Entries of 0.6.0 must replay exactly, so pins, revisions, obsolete images and `DiskClaims` stay, and the records add about 1,200 lines.
+The state's side did not shrink. Entries of 0.6.0 must replay exactly, so pins, revisions, obsolete images and `DiskClaims` stay, and the records add about 1,400 lines.
 `DiskClaims` also still serves `vm validate`, the `virsh` guard and the check of names at admission.
 Those can go once a release no longer replays a log of 0.6.0.

@@ -56,7 +56,7 @@ struct FollowedVm {
 
   void report_devices(const std::string& live_devices) {
     devices = extract_devices(format_domain(live_devices), devices);
-    pending_xml = follow_devices(pending_xml, xml, devices);
+    pending_xml = follow_devices(pending_xml, xml, devices, DeviceRules::kFeatureVersion2);
     xml = follow_devices(xml, xml, devices);
     EXPECT_EQ(follow_devices(xml, xml, devices), xml) << "the report would never be acknowledged";
   }

@@ -275,6 +275,25 @@ TEST_F(DiskRecordsTest, PendingDefinitionDoesNotStartOnTheTargetOfAnUnfinishedMi
               HasSubstr("lacks the writes"));
 }
 
+TEST_F(DiskRecordsTest, PendingImageWithoutAKeyStartsOnlyIfTheReplacedOneIsCurrent) {
+  const std::string source = "nbd:db@server:10809";
+  execute(make_definition_command("db",
+                                  "<domain><devices><disk><source protocol='nbd' name='db'><host "
+                                  "name='server'/></source></disk></devices></domain>",
+                                  true));
+  take_snapshot();
+  const auto can_start = [&](ClusterModel cluster) {
+    cluster.execute("restart_vm { vm: 'db' }");
+    cluster.report_instance(cluster.locate_vm("db"), "db", InstancePhase::kStopped);
+    cluster.run_planner();
+    return cluster.submit(make_claim_command(cluster.get_vm("db"), format_image(source, source)))
+        .status.has_value();
+  };
+  EXPECT_FALSE(can_start(*this));
+  execute(make_devices_command(get_vm("db"), make_chain_xml({"/images/db"})));
+  EXPECT_TRUE(can_start(*this));
+}
+
 TEST_F(DiskRecordsTest, AdoptionSupersedesTheImageThatTheDomainLeftWhileItWasReleased) {
   const std::string host = locate_vm("db");
   execute("release_vm { vm: 'db' }");

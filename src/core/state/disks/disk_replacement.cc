@@ -22,15 +22,19 @@ Image make_candidate(const VmDisks& disks, const WritableDisk& claim) {
   return image;
 }
 
-// Returns the top image that the VM has written and `summary` lacks, or null.
-const Image* find_dropped_image(const VmDisks& disks, const DefinitionSummary& summary) {
+// Returns a top image that the VM has written and `summary` lacks, or null. It prefers the one with
+// the target of `successor`, which may be null.
+const Image* find_dropped_image(const VmDisks& disks, const DefinitionSummary& summary,
+                                const DiskSummary* successor) {
+  const Image* dropped = nullptr;
   for (const cluster_pb::Disk& disk : disks.disks()) {
     const Image* image = find_image(disks, disk.top_image());
-    if (image->was_written() && summary.find_disk(image->source()) == nullptr) {
-      return image;
+    if (image->was_written() && summary.find_disk(image->source()) == nullptr &&
+        (dropped == nullptr || (successor != nullptr && successor->target == disk.target()))) {
+      dropped = image;
     }
   }
-  return nullptr;
+  return dropped;
 }
 
 // libvirt reads the rest of a chain from the images, unless an empty <backingStore> ends it.
@@ -58,7 +62,7 @@ Status check_disk(const ClusterState& state, const VmDisks& disks, const Definit
                             "now uses",
                             sanitize_text(source));
   }
-  if (const Image* dropped = find_dropped_image(disks, summary)) {
+  if (const Image* dropped = find_dropped_image(disks, summary, &disk)) {
     return make_error(ErrorCode::kConflict,
                       "the VM now uses {}, which this libvirt_xml replaces by {}, so writes would "
                       "be lost",
@@ -117,8 +121,12 @@ void confirm_images(StateData& data, VmId vm, const std::set<std::string>& sourc
   }
   VmDisks disks = data.disk_table.get_disks(vm);
   disks.set_generation(disks.generation() + 1);
+  const DefinitionSummary& latest = *data.definition_index.get_definitions(vm).latest.summary;
   for (const std::string& source : sources) {
-    ensure_image(disks, source).set_confirmed_generation(disks.generation());
+    const Image* replaced = find_dropped_image(disks, latest, latest.find_disk(source));
+    Image& image = ensure_image(disks, source);
+    image.set_confirmed_generation(disks.generation());
+    image.set_replaced_image(replaced != nullptr ? replaced->source() : "");
   }
   data.disk_table.insert_record(std::move(disks));
 }

@@ -29,6 +29,16 @@ bool has_same_key(const Image& image, const ResolvedImage& resolved) {
   return image.has_resolved() && image.resolved().storage_key() == resolved.storage_key();
 }
 
+// Whether `image` was confirmed in place of `other`, and the keys cannot show that the two differ,
+// as for one NBD export under two addresses.
+bool may_be_renamed(const Image& image, const Image& other) {
+  const auto has_key = [](const Image& record) {
+    return record.has_resolved() && record.resolved().storage_key() != record.source();
+  };
+  return !image.was_written() && image.replaced_image() == other.source() &&
+         !(has_key(image) && has_key(other));
+}
+
 // A definition that no instance has opened may never start, so it protects no backing image.
 bool has_read(const ClusterState& state, const DiskTable::User& user) {
   return user.image->has_resolved() ||
@@ -312,7 +322,7 @@ Status check_current_image(const ClusterState& state, const VmDisks& disks, cons
   for (const Image& other : disks.images()) {
     if (is_superseded(other) && other.superseded_by() != image.source() &&
         other.superseded_generation() >= image.confirmed_generation() &&
-        have_overlap(image, other)) {
+        (have_overlap(image, other) || may_be_renamed(image, other))) {
       return make_refusal(other, disks.vm_name());
     }
   }
