@@ -283,8 +283,9 @@ TEST_F(DiskRecordsTest, PendingImageWithoutAKeyStartsOnlyIfTheReplacedOneIsCurre
                                   true));
   take_snapshot();
   const auto can_start = [&](ClusterModel cluster) {
+    const std::string host = cluster.locate_vm("db");
     cluster.execute("restart_vm { vm: 'db' }");
-    cluster.report_instance(cluster.locate_vm("db"), "db", InstancePhase::kStopped);
+    cluster.report_instance(host, "db", InstancePhase::kStopped);
     cluster.run_planner();
     return cluster.submit(make_claim_command(cluster.get_vm("db"), format_image(source, source)))
         .status.has_value();
