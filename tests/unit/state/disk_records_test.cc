@@ -206,6 +206,18 @@ TEST_F(DiskRecordsTest, RefusesALocalCopyOfASharedImage) {
               HasSubstr("the VM's data is elsewhere"));
 }
 
+TEST_F(DiskRecordsTest, CommitIntoALocalTemplateMakesItLocal) {
+  ASSERT_EQ(claim_images(
+                "db", format_image("/images/db", "db") +
+                          format_image("/local/base", "content:1",
+                                       kBacking + std::string("'/images/db' is_stable_key: true"))),
+            "accepted");
+  ASSERT_EQ(claim_images("db", format_image("/local/base", "file:base", "is_local: true")),
+            "accepted");
+  EXPECT_TRUE(find_record("/local/base")->was_written());
+  EXPECT_FALSE(can_fail_over("db"));
+}
+
 TEST_F(DiskRecordsTest, LocalLogicalVolumePinsItsVm) {
   ASSERT_EQ(launch_vm("web", "/dev/vg/web", format_image("/dev/vg/web", "dm:1", "is_local: true")),
             "accepted");

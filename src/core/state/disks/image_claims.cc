@@ -138,6 +138,7 @@ class ClaimEvaluation {
     if (is_writable_claim(resolved) && resolved.parent_source().empty() &&
         (!is_written(image) || image.is_pending())) {
       image.set_is_job_target(true);
+      image.set_was_written(image.was_written() || image.role() == Image::BACKING);
     }
     *image.mutable_resolved() = resolved;
     record_location(image, resolved);
@@ -222,9 +223,11 @@ class ClaimEvaluation {
                         sanitize_text(stored.source()), sanitize_text(resolved.storage_key()),
                         sanitize_text(stored.resolved().storage_key()), vm_.get_name());
     }
-    // An unmounted mount point can hold an outdated copy of a shared image.
+    // An unmounted mount point can hold an outdated copy of a shared image. A template of which
+    // each host has a copy becomes local with a commit into it.
     if (resolved.is_local() &&
-        (stored.is_local() ? !is_on_local_machine(state_, stored, host_) : stored.has_resolved())) {
+        (stored.is_local() ? !is_on_local_machine(state_, stored, host_)
+                           : stored.has_resolved() && stored.was_written())) {
       return make_error(ErrorCode::kConflict,
                         "disk {} is local to host {}, but the VM's data is elsewhere; if "
                         "the data was moved, run `qfence disk confirm {}`",
