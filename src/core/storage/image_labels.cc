@@ -133,7 +133,7 @@ Status check_labels(const ClusterState& state, const Vm& vm,
       continue;
     }
     if (const std::string text = describe_contradiction(vm, facts.image(), label, images);
-        !text.empty() && (record == nullptr || record->confirmed_generation() == 0)) {
+        !text.empty() && (record == nullptr || !record->overrides_label())) {
       return make_error(ErrorCode::kConflict,
                         "disk {}: {}; correct the VM's disks, or run `qfence disk confirm {}`",
                         sanitize_text(facts.image().source()), text, vm.get_name());

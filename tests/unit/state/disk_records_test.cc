@@ -160,6 +160,7 @@ TEST_F(DiskRecordsTest, ChangedKeyNeedsAConfirmation) {
   EXPECT_THAT(get_refusal("confirm_disks { vm: 'db' }"), HasSubstr("without an instance"));
   switch_vm("disable", "db");
   execute("confirm_disks { vm: 'db' }");
+  EXPECT_TRUE(find_record("/images/db")->overrides_label());
   switch_vm("enable", "db");
   EXPECT_EQ(claim_images("db", recreated), "accepted");
   settle();
@@ -260,6 +261,7 @@ TEST_F(LocalImageTest, CopyToSharedStorageEndsThePin) {
 
 TEST_F(LocalImageTest, OtherNameKeepsThePin) {
   replace_chain({"/link/web"});
+  EXPECT_FALSE(find_record("/link/web", "web")->overrides_label());
   EXPECT_FALSE(can_fail_over("web"));
 }
 
@@ -319,6 +321,10 @@ TEST_F(DiskRecordsTest, AdoptionSupersedesTheImageThatTheDomainLeftWhileItWasRel
   execute(adoption);
   ASSERT_NE(find_record("/images/db"), nullptr);
   EXPECT_EQ(find_record("/images/db")->superseded_by(), "/images/copy");
+  settle();
+  switch_vm("remove", "db");
+  EXPECT_THAT(try_command(make_definition_command("db", make_chain_xml({"/images/db"}))),
+              HasSubstr("lacks the writes"));
 }
 
 TEST_F(DiskRecordsTest, RestoreDisablesAVmWhoseImageCannotHoldALabel) {

@@ -49,6 +49,7 @@ void unbind_image(Image& image) {
   image.clear_is_pending();
   image.clear_parent_image();
   image.clear_confirmed_generation();
+  image.clear_overrides_label();
 }
 
 // Returns the top image that replaces that of `disk`, or null if the disk was only removed.
@@ -165,7 +166,8 @@ void mark_written(DiskTable& table, VmDisks& disks) {
       continue;
     }
     image.clear_confirmed_generation();
-    if (image.role() == Image::TOP && (!image.was_written() || is_superseded(image))) {
+    image.clear_overrides_label();
+    if (image.role() == Image::TOP) {
       image.set_was_written(true);
       image.clear_superseded_by();
       image.clear_superseded_generation();

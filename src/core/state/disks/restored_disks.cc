@@ -30,6 +30,7 @@ VmDisks restore_record(const ClusterState& state, const cluster_pb::Backup& back
   for (Image& image : *disks.mutable_images()) {
     sources.insert(image.source());
     image.clear_confirmed_generation();
+    image.clear_overrides_label();
     image.set_local_host(find_restored_host(state, backup, image.local_host()).get_value());
   }
   release_images(disks, sources);
