@@ -161,7 +161,7 @@ void Controller::append_entries(const ClusterState& applied,
 }
 
 // If every daemon restarts at once, the cluster time continues from the last entry. That would
-// erase the downtime of a VM that waits while the log is idle.
+// erase the downtime of a VM that waits or boots while the log is idle.
 void Controller::record_time_if_due(const LeaderTimes& times) {
   const ClusterState& state = log_.get_state();
   if (times.cluster_time_ms <
@@ -169,7 +169,9 @@ void Controller::record_time_if_due(const LeaderTimes& times) {
     return;
   }
   time_check_ms_ = times.cluster_time_ms;
-  if (std::ranges::any_of(state.get_vms(), [](const Vm& vm) { return vm.failure_id != 0; })) {
+  if (std::ranges::any_of(state.get_vms(), [](const Vm& vm) {
+        return vm.failure_id != 0 || vm.readiness == Readiness::kBooting;
+      })) {
     log_.append_empty_entry(times);
   }
 }
