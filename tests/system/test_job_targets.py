@@ -10,7 +10,7 @@ from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
-from test_disk_aliases import create_link
+from test_disk_aliases import create_link, enable_hot_plug
 from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_write
 
 
@@ -134,7 +134,16 @@ def test_no_vm_gets_a_template_that_only_the_header_of_a_clone_names(lab):
     wait_for_state(lab, "db", "running")
     with pytest.raises(AssertionError, match="is a backing image of VM db"):
         add_vm(lab, "template", xml)
-    disable_vm(lab, "db")
-    assert lab.run_cli("vm", "remove", "db").returncode == 0
+    run_virsh(lab, lab.get_vms()["db"]["host"], "blockpull db vda --wait")
+    wait_until(lambda: str(template) not in lab.run_cli("disk", "list").stdout)
     add_vm(lab, "template", xml)
     wait_for_state(lab, "template", "running")
+
+
+def test_two_guests_get_one_shareable_disk_by_hot_plug(lab):
+    _, path = create_file_guest(lab, "quorum")
+    for name, host in [("db", "r1-h1"), ("web", "r2-h1")]:
+        add_vm(lab, name, enable_hot_plug(make_domain_xml(name, "")), initial_hosts=[host])
+        wait_for_state(lab, name, "running")
+        run_virsh(lab, host, f"attach-disk {name} {path} vda --mode shareable --cache none")
+        wait_until(lambda: str(path) in get_stored_xml(lab, name))

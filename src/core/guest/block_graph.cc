@@ -167,7 +167,7 @@ bool BlockGraph::set_chains(const QmpValue& statistics) {
 const QmpValue& BlockGraph::find_options(const QmpValue& node) const {
   static const QmpValue null;
   if (node.is_object()) {
-    return node;
+    return node;  // NOLINT(bugprone-return-const-ref-from-parameter)
   }
   const auto entry = nodes_.find(get_node_name(node));
   return entry == nodes_.end() ? null : entry->second;

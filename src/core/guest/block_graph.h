@@ -59,7 +59,7 @@ class BlockGraph {
  private:
   class ImageCollector;
 
-  // Returns null for a node of QEMU's command line.
+  // Returns null for a node of QEMU's command line. The result may refer to `node`.
   const QmpValue& find_options(const QmpValue& node) const;
 
   std::map<std::string, QmpValue> nodes_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "formats/domain_xml/live_devices.h"
+#include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
 
@@ -32,9 +33,12 @@ void DeviceReporter::set_devices(std::string devices) {
   if (devices == devices_) {
     return;
   }
+  // A definition without <backingStore> does not show a new chain, but the VM's claims must follow.
+  const bool has_other_images = !devices_.empty() && list_disk_images(devices, "", false) !=
+                                                         list_disk_images(devices_, "", false);
   devices_ = std::move(devices);
   // An earlier report may be committed, also if this one undoes it.
-  if (sequence_ != 0 ||
+  if (sequence_ != 0 || has_other_images ||
       follow_devices(committed_xml_, committed_xml_, devices_) != committed_xml_) {
     ++sequence_;
     is_committed_ = false;
@@ -57,8 +61,11 @@ CommitVerdict DeviceReporter::get_verdict() const {
   if (is_described_) {
     return is_committed_ ? CommitVerdict::kCommitted : CommitVerdict::kWait;
   }
-  return proxy_.is_switching() && proxy_.has_lost_client ? CommitVerdict::kForgotten
-                                                         : CommitVerdict::kReveal;
+  if (!proxy_.is_switching()) {
+    return CommitVerdict::kCommitted;  // libvirt saves the chain only after it has closed the
+                                       // image.
+  }
+  return proxy_.has_lost_client ? CommitVerdict::kForgotten : CommitVerdict::kReveal;
 }
 
 }  // namespace qfence

@@ -68,7 +68,8 @@ void add_action(DiskOperation& operation, const std::string& name, const QmpValu
     const QmpValue& node = get_member(arguments, name == "device_add" ? "drive" : "node-name");
     if (graph.find_image_index(node) != 0 && !graph.is_read_only(node)) {
       operation.plugged_index = graph.find_image_index(node);
-      operation.is_shareable = get_text(arguments, "share-rw") == "on";
+      const QmpValue& sharing = get_member(arguments, "share-rw");
+      operation.is_shareable = sharing == true || sharing == "on";
       add_write(node, Kind::kSwitch);
     }
   } else if (is_one_of(name, {"blockdev-snapshot-sync", "drive-backup", "drive-mirror",

@@ -65,9 +65,6 @@ MonotonicTime DiskOperationMachine::advance(MonotonicTime now) {
                  make_error(ErrorCode::kUnknownOutcome,
                             "the cluster has not stored the change of the VM's disks within {} s",
                             kDiskRequestTimeout / 1s));
-    if (!status_.is_switching()) {
-      handle_commit(status_.sequence);
-    }
   }
   do {
     if (next_step_ != nullptr) {
@@ -75,8 +72,7 @@ MonotonicTime DiskOperationMachine::advance(MonotonicTime now) {
       (this->*std::exchange(next_step_, nullptr))();
     }
   } while (dispatch_command());
-  if (status_.phase == Phase::kClaiming ||
-      (status_.phase == Phase::kCommitting && !status_.is_switching())) {
+  if (status_.phase == Phase::kClaiming) {
     deadline_ = deadline_.value_or(now + kDiskRequestTimeout);
   }
   return deadline_.value_or(MonotonicTime::max());
@@ -96,11 +92,12 @@ bool DiskOperationMachine::dispatch_command() {
       is_enabled_ ? classify_command(command->message, status_.graph) : DiskOperation();
   const Kind kind = operation.kind;
   // The unplug of a disk that the cluster has refused is the way to continue its guest.
-  if (kind == Kind::kNone || (kind == Kind::kClose && status_.operation.plugged_index != 0)) {
-    pass_command(session_.take_command());
-  } else if (status_.phase != Phase::kIdle) {
+  const bool can_overlap =
+      kind == Kind::kNone || (kind == Kind::kClose && status_.operation.plugged_index != 0);
+  if (!can_overlap && status_.phase != Phase::kIdle) {
     return false;
-  } else if (kind == Kind::kResume) {
+  }
+  if (can_overlap || kind == Kind::kResume) {
     pass_command(session_.take_command());
   } else if (kind == Kind::kRefused) {
     session_.refuse_command(session_.take_command(),

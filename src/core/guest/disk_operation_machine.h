@@ -7,7 +7,7 @@
 
 namespace qfence {
 
-// A command waits this long for the cluster before it fails, or, if it closes an image, continues.
+// A command waits this long for its claim before it fails. The wait for a commit has no limit.
 inline constexpr Duration kDiskRequestTimeout = 10s;
 
 // What the supervisor needs to know of a DiskOperationMachine.

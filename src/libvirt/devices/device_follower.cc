@@ -89,7 +89,7 @@ class DeviceFollower : public SupervisorModule {
     const DiskOperationStatus& proxy = domain_.get_operation_status();
     domain_.set_hold("devices", proxy.is_switching());
     const CommitVerdict verdict = reporter_.get_verdict();
-    description_deadline_ = verdict == CommitVerdict::kReveal && proxy.is_switching()
+    description_deadline_ = verdict == CommitVerdict::kReveal
                                 ? std::min(description_deadline_, now + kDescriptionTimeout)
                                 : MonotonicTime::max();
     if (verdict == CommitVerdict::kForgotten || now >= description_deadline_) {

@@ -25,6 +25,7 @@ Result<std::vector<Handle>> list_objects(const LibvirtDomain& domain, const auto
   const int count = list(domain.get(), &objects, flags);
   QFENCE_RETURN_IF_ERROR(check_call(count, "list the snapshots and checkpoints"));
   std::vector<Handle> handles;
+  handles.reserve(count);
   for (int index = 0; index < count; ++index) {
     handles.emplace_back(objects[index], release);
   }

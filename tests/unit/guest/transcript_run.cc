@@ -196,6 +196,12 @@ void TranscriptRun::answer_recorded_command(const QmpValue& step) {
                          step["command"]["execute"] == "blockdev-del",
                      "QEMU wrote an unclaimed image");
   }
+  // libvirt or its user may delete a closed image. An unplug removes its disk only afterwards.
+  if (step["command"]["execute"] == "blockdev-del" && transcript_.operation.starts_with("block")) {
+    expect_condition(
+        list_images(committed_xml_, true) == list_images(transcript_.steps.back()["domain"], true),
+        "the definition needs an image that QEMU has closed");
+  }
   statistics_ = step["statistics"];
   top_images_ = step["tops"].get<std::set<std::string>>();
 }
