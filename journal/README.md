@@ -83,6 +83,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [A QMP proxy in the supervisor](qmp-proxy.md)
 - [Restarting hung guests](guest-health.md)
 - [Ready, not only running](readiness.md)
+- [The recovery forecast](forecast.md)
 - [Releasing and importing running guests](releasing-guests.md)
 
 ## Operation

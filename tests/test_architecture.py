@@ -9,8 +9,8 @@ SOURCE_DIRECTORY = Path(__file__).parents[1] / "src"
 # A library is a directory with a CMakeLists.txt. It includes only those that are listed before it.
 PURE_LIBRARIES = """
     base formats/json formats/nbd formats/domain_xml core/guest
-    core/raft core/lease core/watchdog core/state core/placement core/storage core/boot
-    core/agent core/log core/routing
+    core/raft core/lease core/watchdog core/state core/placement core/forecast core/storage
+    core/boot core/agent core/log core/routing
     core/leader core/node""".split()
 ADAPTERS = """
     base/os base/tls images security watchdog/protocol watchdog/transport slots slots/writer

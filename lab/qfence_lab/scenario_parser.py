@@ -30,7 +30,8 @@ SETTING_FIELDS = {
     **dict.fromkeys(["max_starts_per_host", "max_starts_per_cluster", "boot_window_ms",
                      "io_drain_ms", "migration_bandwidth_mib_s", "migration_timeout_ms",
                      "max_migrations_per_host", "max_migrations_per_cluster",
-                     "service_link_timeout_ms", "max_boots_per_datastore"],
+                     "service_link_timeout_ms", "max_boots_per_datastore",
+                     "recovery_objective_ms"],
                     Field(_parse_count, None)),
     "service_links": Field(expect_array(expect_integer(0, 3), allow_empty=False), None),
 }

@@ -12,17 +12,19 @@ groups:
           max without (instance) (
             (
               label_replace(
-                {__name__=~"qfence_vms|qfence_vms_with_problem|qfence_vm_down_seconds|qfence_vm_not_ready_seconds|qfence_hosts|qfence_hosts_without_service_link|qfence_host_conditions|qfence_long_lease_hosts|qfence_loss_survivable|qfence_disarmed|qfence_arming_unconfirmed_hosts|qfence_datastore_hosts|qfence_datastore_overdue_fences"},
+                {__name__=~"qfence_vms|qfence_vms_with_problem|qfence_vm_down_seconds|qfence_vm_not_ready_seconds|qfence_hosts|qfence_hosts_without_service_link|qfence_host_conditions|qfence_long_lease_hosts|qfence_loss_survivable|qfence_forecast_late_vms|qfence_disarmed|qfence_arming_unconfirmed_hosts|qfence_datastore_hosts|qfence_datastore_overdue_fences"},
                 "metric", "$1", "__name__", "qfence_(.+)")
               or label_replace(
                 increase(qfence_datastore_fence_failures_total[15m]), "metric", "recent_fence_failures", "", "")
             ) and on (job, instance) qfence_is_leader == 1
           )
           or (qfence:leader_view unless on (job) qfence_is_leader == 1) and on (job) up
-          # A leader exports no headroom while it computes it.
+          # A leader exports no headroom and no forecast while it computes them.
           or (
             qfence:leader_view{metric="loss_survivable"}
               unless on (job, domain) (qfence_loss_survivable and on (job, instance) qfence_is_leader == 1)
+            or qfence:leader_view{metric="forecast_late_vms"}
+              unless on (job, domain) (qfence_forecast_late_vms and on (job, instance) qfence_is_leader == 1)
           ) and on (job) up
 
       - record: qfence:best_view
@@ -128,6 +130,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The loss of one {{ $labels.domain }} is not survivable. Run qfence status.
+
+      - alert: QfenceObjectiveAtRisk
+        expr: max by (job, domain) (qfence:leader_view{metric="forecast_late_vms"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} VMs would miss the recovery objective after the loss of their {{ $labels.domain }}. Run qfence status."
 
       - alert: QfenceDisarmed
         expr: max by (job) (qfence:leader_view{metric=~"disarmed|arming_unconfirmed_hosts"}) > 0

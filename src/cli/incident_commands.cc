@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command_table.h"
+#include "cli/incident_report.h"
 #include "cli/inventory/csv_reader.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
@@ -61,6 +62,7 @@ std::string format_incidents(const Json& incidents) {
                                   {"DOWN", "down_count"},
                                   {"MAX DOWNTIME", "max_downtime_ms", format_duration},
                                   {"READY AFTER", "ready_ms", format_duration},
+                                  {"OBJECTIVE", "verdict"},
                                   {"FIRST HOST", "first_host"},
                                   {"REASON", "reason"}}) +
          describe_estimates(incidents);
@@ -128,10 +130,31 @@ Status list_incidents(Invocation& invocation) {
        "ready_ms"});
 }
 
-Status show_incident(Invocation& invocation) {
+std::string get_incident_target(const Invocation& invocation) {
   const std::string id = invocation.has_argument("ID") ? invocation.get_string("ID") : "latest";
+  return "/v1/incidents/" + encode_url_component(id);
+}
+
+Status write_incident_report(Invocation& invocation) {
+  const Result<Json> response = read_resource(invocation, get_incident_target(invocation));
+  QFENCE_RETURN_IF_ERROR(response);
+  const Json& incident = response->at("incident");
+  if (!incident.contains("verdict")) {
+    return make_error(ErrorCode::kConflict,
+                      "the host that answered is older than 0.7.0; pass another one as --endpoint");
+  }
+  const std::string path = invocation.get_string("--output");
+  QFENCE_RETURN_IF_ERROR(write_output_file(path, render_incident_report(*response)));
+  invocation.print_result(
+      {{"output", path}, {"incident", incident}},
+      fmt::format("Wrote the report of incident {} to {}. Objective: {}.\n",
+                  format_value(incident.at("id")), path, format_value(incident.at("verdict"))));
+  return {};
+}
+
+Status show_incident(Invocation& invocation) {
   return print_incident_resource(
-      invocation, "/v1/incidents/" + encode_url_component(id), format_incident, "vms",
+      invocation, get_incident_target(invocation), format_incident, "vms",
       {"vm", "host", "recovery_host", "outcome", "downtime_ms", "reason", "is_estimate", "priority",
        "released_ms", "started_ms", "running_ms", "ready_ms"});
 }
@@ -145,7 +168,11 @@ std::vector<Command> get_incident_commands() {
           {"incident", "show", "Show an outage's hosts, and the downtime of each of its VMs",
            make_read_parameters({{"ID", Arity::kOptional, "The incident; default the latest"},
                                  {"--csv", Arity::kFlag, "Print one CSV row for each VM"}}),
-           show_incident}};
+           show_incident},
+          {"incident", "report", "Write an outage's phases, times and verdict as one HTML file",
+           make_read_parameters({{"ID", Arity::kOptional, "The incident; default the latest"},
+                                 {"--output", Arity::kRequired, "The file to write"}}),
+           write_incident_report}};
 }
 
 }  // namespace qfence::cli

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/command_table.h"
+#include "cli/forecast_text.h"
 #include "cli/requests.h"
 #include "cli/status_screen.h"
 #include "cli/text_format.h"
@@ -40,12 +41,13 @@ Status show_status(Invocation& invocation) {
 
 // The verdict comes last, where it stays visible below a long table.
 std::string format_plan(const Json& plan) {
-  std::vector<Row> rows = {{"VM", "PRIORITY", "FROM", "FAILOVER", "TO"}};
+  std::vector<Row> rows = {{"VM", "PRIORITY", "FROM", "FAILOVER", "READY", "TO"}};
   for (const std::string outcome : {"placements", "queued", "stopped"}) {
     for (const Json& entry : plan.at(outcome)) {
       rows.push_back({format_value(entry.at("vm")), format_value(entry.at("priority")),
                       format_value(entry.at("from")),
                       format_duration(entry.value("failover_ms", Json())),
+                      format_predicted_readiness(entry),
                       entry.contains("to") ? format_value(entry.at("to"))
                                            : outcome + ": " + format_value(entry.at("reason"))});
     }
@@ -54,8 +56,10 @@ std::string format_plan(const Json& plan) {
       plan.at("quorum_survives") ? "a quorum remains.\n"
                                  : "NO QUORUM remains, so every VM stops. Given a quorum:\n";
   return fmt::format(
-      "{}\nAfter the loss of {}, {}{} would restart, {} would be queued, {} would stay stopped.\n",
-      format_rows(rows), format_count(plan.at("failed_hosts").size(), "host"), quorum_verdict,
+      "{}\n{}After the loss of {}, {}{} would restart, {} would be queued, {} would stay "
+      "stopped.\n",
+      format_rows(rows), format_plan_forecast(plan.value("forecast", Json())),
+      format_count(plan.at("failed_hosts").size(), "host"), quorum_verdict,
       format_count(plan.at("placements").size(), "VM"), plan.at("queued").size(),
       plan.at("stopped").size());
 }
@@ -81,7 +85,7 @@ std::vector<Command> get_status_commands() {
            show_status},
           {"",
            "plan",
-           "Show where VMs would go if hosts failed; changes nothing",
+           "Show where and when VMs would be back if hosts failed; changes nothing",
            {{"--fail", Arity::kOneOrMore, "Hosts or racks"}},
            show_plan}};
 }

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "cli/failover_text.h"
+#include "cli/forecast_text.h"
 #include "cli/text_format.h"
 
 namespace qfence::cli {
@@ -285,6 +286,7 @@ std::string format_status(const Json& status) {
     add_section("Down", describe_down_vms(status.value("down_vms", Json::array())));
     add_section("Headroom", {describe_headroom(status.at("headroom"), "host"),
                              describe_headroom(status.at("headroom"), "rack")});
+    add_section("Forecast", summarize_fleet_forecast(status.value("forecast", Json())));
   }
   add_section("Queue", describe_queue(status));
   Lines warnings;

@@ -135,7 +135,7 @@ def test_release_is_in_progress_while_the_removed_vm_is_stopping(start_model_api
 def test_readiness_names_the_vm_that_no_other_host_can_start(start_model_api):
     api = start_model_api()
     with open_dashboard(api.address, api.read_only_token) as page:
-        page.click_button("#dashboard", "Readiness")
+        page.click_button("#dashboard", "Eligible hosts")
         page.wait_for_text("#dialog", "Every VM can start on another host")
         send_change(api, "PUT", "/v1/rules/pin", {
             "kind": "required_location", "vms": ["vm-17"], "hosts": [get_vm(api, "vm-17")["host"]]})

@@ -64,6 +64,9 @@ CLUSTER_CASES = {
     "QfenceNoHeadroom": (
         {'loss_survivable domain="rack"': 0}, {"domain": "rack"},
         "The loss of one rack is not survivable. Run qfence status."),
+    "QfenceObjectiveAtRisk": (
+        {'forecast_late_vms domain="rack"': 3}, {"domain": "rack"},
+        "3 VMs would miss the recovery objective after the loss of their rack. Run qfence status."),
     "QfenceDisarmed": (
         {"disarmed": 1}, {},
         "Hosts are disarmed, so their VMs would not be recovered. Run qfence status."),

@@ -63,7 +63,7 @@ class Dashboard:
 
 
 @contextmanager
-def open_dashboard(address, token="", home_directory=None):
+def open_browser(url, home_directory=None):
     """Yields a Dashboard. Fails afterwards if a script threw or the page violated its policy.
 
     The browser verifies certificates only if `home_directory` is set, by the NSS database there.
@@ -76,13 +76,17 @@ def open_dashboard(address, token="", home_directory=None):
         options.add_argument(argument)
     service = Service(shutil.which("chromedriver"), env=environment)
     with webdriver.Chrome(service=service, options=options) as driver:
-        driver.get(f"https://{address}/#token={token}")
+        driver.get(url)
         yield Dashboard(driver)
         # A host that is not ready answers a probe without the CORS header.
         errors = [entry for entry in driver.get_log("browser")
                   if entry["level"] == "SEVERE" and entry["source"] != "network"
                   and not ("/readyz" in entry["message"] and "CORS" in entry["message"])]
         assert errors == [], errors
+
+
+def open_dashboard(address, token="", home_directory=None):
+    return open_browser(f"https://{address}/#token={token}", home_directory)
 
 
 @contextmanager

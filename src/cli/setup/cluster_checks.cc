@@ -128,6 +128,27 @@ std::vector<HostCheck> check_hosts(const Json& hosts, std::int64_t lease_ms) {
       check_links(hosts)};
 }
 
+HostCheck check_forecast(const Json& forecast, const std::string& scope) {
+  const Json& domain = forecast.at(scope);
+  const std::string problem =
+      fmt::format("VMs that would miss recovery_objective_ms={} after the loss of their {}",
+                  forecast.at("objective_ms").dump(), scope);
+  const Json& late_vms = domain.at("late_vms");
+  if (late_vms.empty()) {
+    return {"forecast", true, problem + ": none"};
+  }
+  std::vector<std::string> names(domain.at("late_vm_count").get<std::size_t>());
+  std::ranges::transform(late_vms, names.begin(), [](const Json& vm) { return vm.at("vm"); });
+  const Json& first = late_vms.front();
+  return {"forecast", false,
+          fmt::format("{}: {}; VM {} would be ready after {} ms: {}", problem, format_names(names),
+                      first.at("vm").get<std::string>(), first.at("predicted_ready_ms").dump(),
+                      first.at("reason").get<std::string>()),
+          fmt::format("`qfence plan --fail {}` shows each VM and the critical path; shorten that, "
+                      "or raise recovery_objective_ms",
+                      first.at("lost").get<std::string>())};
+}
+
 }  // namespace
 
 std::vector<HostCheck> check_cluster(const Json& status, const Json& hosts) {
@@ -167,6 +188,10 @@ std::vector<HostCheck> check_cluster(const Json& status, const Json& hosts) {
           select_names(status.at("headroom").at(scope).at("shortfalls"),
                        [](const Json&) { return true; }),
           "`qfence plan --fail NAME` shows what is missing; add capacity or voters elsewhere"));
+    }
+    if (const Json forecast = status.value("forecast", Json());
+        !forecast.is_null() && !forecast.at(scope).at("slowest_vm").is_null()) {
+      checks.push_back(check_forecast(forecast, scope));
     }
   }
   return checks;

@@ -5,29 +5,18 @@
 #include <utility>
 
 #include "base/instrumentation.h"
-#include "core/state/datastores/storage_access.h"
+#include "core/placement/boot_storage.h"
 #include "core/state/readiness/readiness.h"
 
 namespace qfence {
 namespace {
 
-constexpr std::int64_t kBlockServiceKey = -1;
-constexpr std::int64_t kUndeclaredStorageKey = -2;
 // A new leader first hears every host, since it would admit too many of a part of the boots.
 constexpr Duration kInitialDelay = 600ms;
 constexpr Duration kReportTimeout = 3s;
 constexpr Duration kDecisionRepeatInterval = 1s;
 // A round visits every boot, so a very large storm has fewer rounds.
 constexpr Duration kRoundIntervalPerBoot = 20us;
-
-std::int64_t get_storage_key(const ClusterState& state, const Vm& vm) {
-  if (const auto& ids = get_datastores(state).get_vm_datastores(vm.id).current; !ids.empty()) {
-    return static_cast<std::int64_t>(ids.front().get_value());
-  }
-  return vm.spec->libvirt_xml().empty() || vm.spec->storage_enforces_epochs()
-             ? kBlockServiceKey
-             : kUndeclaredStorageKey;
-}
 
 // A start that follows no failure, or comes too late for P3, has the same time from its own start.
 std::int64_t compute_deadline_ms(const ClusterState& state, const Vm& vm) {

@@ -8,12 +8,6 @@
 namespace qfence {
 namespace {
 
-// After a host's fault, each of its VMs runs within this time, whatever it waits for.
-constexpr std::int64_t kRunDeadlineMs = 110'000;
-constexpr std::int64_t kLastLaunchAllowanceMs = 15'000;
-// A VM starts only while its dependencies run, so each level of a chain yields this much earlier.
-constexpr std::int64_t kLevelAllowanceMs = 5000;
-
 // Vm::readiness_since_ms is 0 before the VM runs, and below feature version 3.
 bool reports_readiness(const Vm& vm) {
   return vm.readiness_since_ms != 0 && has_readiness(*vm.spec);

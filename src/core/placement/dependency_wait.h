@@ -7,6 +7,12 @@
 
 namespace qfence {
 
+// After a host's fault, each of its VMs runs within this time, whatever it waits for.
+inline constexpr std::int64_t kRunDeadlineMs = 110'000;
+inline constexpr std::int64_t kLastLaunchAllowanceMs = 15'000;
+// A VM starts only while its dependencies run, so each level of a chain yields this much earlier.
+inline constexpr std::int64_t kLevelAllowanceMs = 5000;
+
 // The cluster time until which a running VM counts as booting.
 std::int64_t get_boot_end_ms(const ClusterState& state, const Vm& vm);
 // The cluster time until which `dependency` holds the VMs that start after it, if P3 permits.

@@ -16,8 +16,8 @@ constexpr std::int64_t kLaunchAllowanceMs = 10'000;
 constexpr std::int64_t kUsualLaunchMs = 5000;
 constexpr std::int64_t kMinBootDurationMs = 1000;  // The launch alone.
 
-// How long after its queueing a throttle may hold `vm` without breaking P3. Up to a lease has
-// passed when a VM is queued, or more if its destination has failed too.
+}  // namespace
+
 std::int64_t get_throttle_duration_ms(const ClusterState& state, const Vm& vm) {
   const std::int64_t allowance_ms =
       std::max(kBootAllowanceMs, vm.spec->boot_ms() + kLaunchAllowanceMs);
@@ -29,8 +29,6 @@ std::int64_t get_throttle_duration_ms(const ClusterState& state, const Vm& vm) {
   return std::max<std::int64_t>(
       0, kRecoveryDeadlineMs - (counts_downtime ? downtime_ms : lease_ms) - allowance_ms);
 }
-
-}  // namespace
 
 bool StartGate::admit_start(const Vm& vm, const Host& host) {
   const std::array throttles{&get_host_throttle(host), &get_cluster_throttle()};

@@ -8,6 +8,10 @@
 
 namespace qfence {
 
+// How long after its queueing a throttle may hold `vm` without breaking P3. Up to a lease has
+// passed when a VM is queued, or more if its destination has failed too.
+std::int64_t get_throttle_duration_ms(const ClusterState& state, const Vm& vm);
+
 // Decides whether a VM that has a host may start now: back-off, I/O drain, dependencies, throttles.
 class StartGate {
  public:

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/lease/timers.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/readiness/readiness.h"
 #include "core/state/transaction.h"
 #include "core/state/validation.h"
@@ -180,6 +181,10 @@ void IncidentLog::record_service(Vm& vm, const ClusterState& state) {
     if (service == AffectedVm::READY) {
       failure.set_is_measured(failure.is_measured() && !has_clock_gap(state, failure));
       failure.mutable_vms(row_index)->set_ready_time_ms(state.get_cluster_time_ms());
+      failure.mutable_vms(row_index)->set_was_boot_throttled(
+          get_guest_status(vm).was_boot_throttled());
+    } else if (service == AffectedVm::DISABLED) {
+      failure.mutable_vms(row_index)->set_disable_time_ms(state.get_cluster_time_ms());
     }
   }
   if (!is_service_pending(service)) {
@@ -229,6 +234,9 @@ void record_host_failure(Transaction& transaction, const Host& host,
   failure.set_revoked_time_ms(transaction.get_time_ms());
   failure.set_fault_time_ms(transaction.get_time_ms() - time_since_fault_ms);
   failure.set_fault_wall_time_ms(state.get_wall_time_ms() - time_since_fault_ms);
+  if (state.has_feature_version(3)) {
+    failure.set_recovery_objective_ms(get_recovery_objective_ms(state.get_settings()));
+  }
   std::vector<VmId> affected_ids;
   for (const VmId id : *host.vm_ids) {
     if (const Vm& vm = *state.find_vm(id); vm.host == host.id && vm.is_enabled) {

@@ -21,6 +21,7 @@ using cluster_pb::Settings;
 using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr std::uint64_t kHourMs = 3'600'000;
+constexpr std::uint32_t kDefaultRecoveryObjectiveMs = 120'000;
 constexpr std::uint32_t kMaxRetryCount = 1000;
 constexpr std::size_t kMaxTagCount = 32;
 constexpr std::size_t kMaxAddressCount = 8;
@@ -201,6 +202,8 @@ Status validate_settings(const Settings& settings) {
        validate_range("max_starts_per_host", merged.max_starts_per_host(), 0, kMaxVmCount),
        validate_range("max_starts_per_cluster", merged.max_starts_per_cluster(), 0, kMaxVmCount),
        validate_range("max_boots_per_datastore", merged.max_boots_per_datastore(), 0, kMaxVmCount),
+       validate_range("recovery_objective_ms", get_recovery_objective_ms(merged), 1000,
+                      24UL * kHourMs),
        validate_range("boot_window_ms", merged.boot_window_ms(), 0, kHourMs),
        validate_range("io_drain_ms", merged.io_drain_ms(), 0, kHourMs),
        validate_range("migration_timeout_ms", merged.migration_timeout_ms(), 1000, 24UL * kHourMs),
@@ -236,7 +239,13 @@ cluster_pb::VmSpec fill_vm_defaults(cluster_pb::VmSpec spec) {
   return filled;
 }
 
+std::int64_t get_recovery_objective_ms(const Settings& settings) {
+  return settings.has_recovery_objective_ms() ? settings.recovery_objective_ms()
+                                              : kDefaultRecoveryObjectiveMs;
+}
+
 void set_version_3_defaults(Settings& settings) {
+  settings.set_recovery_objective_ms(kDefaultRecoveryObjectiveMs);
   settings.set_failover_delay_ms(0);
   settings.set_boot_admission(true);
   settings.set_max_boots_per_datastore(0);

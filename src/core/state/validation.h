@@ -52,6 +52,8 @@ Status validate_rack_settings(const cluster_pb::RackSettings& rack);
 // Sets each unset optional field, except `enabled`, to its default.
 cluster_pb::VmSpec fill_vm_defaults(cluster_pb::VmSpec spec);
 cluster_pb::Settings get_default_settings();
+// Below feature version 3, the default.
+std::int64_t get_recovery_objective_ms(const cluster_pb::Settings& settings);
 // Adds the settings that feature version 3 introduces.
 void set_version_3_defaults(cluster_pb::Settings& settings);
 

@@ -2,7 +2,7 @@ find_package(Boost 1.81 CONFIG REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
-qfence_add_library(api qfence_json qfence_node qfence_security
+qfence_add_library(api qfence_json qfence_forecast qfence_node qfence_security
                    qfence_os Boost::headers OpenSSL::SSL PkgConfig::prometheus)
 
 # Embeds the web page and the OpenAPI document.

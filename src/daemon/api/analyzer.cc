@@ -9,6 +9,7 @@ constexpr Duration kSpareCpuBurst = 100ms;
 constexpr Duration kMaxChargedCpuTime = 500ms;
 constexpr Duration kRecoveryYieldTime = 1500ms;
 constexpr Duration kMaxRecoveryLaunchTime = 30s;
+constexpr int kForecastPauseFactor = 30;  // The pause after a forecast, in multiples of its cost.
 
 }  // namespace
 
@@ -88,6 +89,34 @@ void Analyzer::refresh_headroom(const StatePointer& state, const HostHealth& hea
         waiter();
       }
     };
+  });
+}
+
+void Analyzer::refresh_forecast(const StatePointer& state, Task done) {
+  const bool is_running = !forecast_waiters_.empty();
+  const bool is_due = (!forecast_ || forecast_->revision < state->get_revision()) &&
+                      scheduler_.get_time() >= std::max(next_forecast_time_, yield_end_time_) &&
+                      !is_recovery_launching(*state);
+  if (!is_running && !is_due) {
+    done();
+    return;
+  }
+  forecast_waiters_.push_back(std::move(done));
+  if (is_running) {
+    return;
+  }
+  scheduler_.post_background_task([this, state] {
+    const Duration start = scheduler_.get_cpu_time();
+    FleetForecast forecast = forecast_fleet(*state);
+    scheduler_.post_task(
+        [this, cost = scheduler_.get_cpu_time() - start, forecast = std::move(forecast)] {
+          forecast_ = forecast;
+          next_forecast_time_ = scheduler_.get_time() + kForecastPauseFactor * cost;
+          for (const Task& waiter : std::exchange(forecast_waiters_, {})) {
+            waiter();
+          }
+        },
+        {});
   });
 }
 

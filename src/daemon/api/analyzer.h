@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/placement/what_if.h"
+#include "daemon/api/fleet_forecast.h"
 #include "daemon/api/http/token_bucket.h"
 #include "daemon/api/limits.h"
 #include "daemon/api/scheduler.h"
@@ -20,8 +21,8 @@ struct CachedHeadroom {
 };
 using HeadroomPointer = std::shared_ptr<const CachedHeadroom>;
 
-// Runs planner calls on the background thread, and caches the failover headroom. Nothing is
-// computed unless a request asks for it. Use on the API thread only.
+// Runs planner calls on the background thread, and caches the headroom and the forecast. Nothing
+// is computed unless a request asks for it. Use on the API thread only.
 class Analyzer {
  public:
   Analyzer(Scheduler& scheduler, const ApiLimits& limits);
@@ -47,6 +48,12 @@ class Analyzer {
   // there is spare time. Calls `done` once no refresh is in progress.
   void refresh_headroom(const StatePointer& state, const HostHealth& health, Task done);
 
+  // Null until the first refresh has ended.
+  const FleetForecast* get_forecast() const { return forecast_ ? &*forecast_ : nullptr; }
+  // Recomputes an outdated forecast, outside a recovery and within its own share of CPU time, so
+  // that it delays few refreshes of the headroom. Calls `done` once no refresh is in progress.
+  void refresh_forecast(const StatePointer& state, Task done);
+
  private:
   bool is_refresh_due(const ClusterState& state);
 
@@ -60,6 +67,9 @@ class Analyzer {
   HostHealth inputs_;  // Of the latest refresh_headroom().
   HeadroomPointer headroom_;
   std::vector<Task> refresh_waiters_;  // Non-empty exactly while a refresh is in progress.
+  std::optional<FleetForecast> forecast_;
+  MonotonicTime next_forecast_time_;
+  std::vector<Task> forecast_waiters_;  // Like refresh_waiters_.
 };
 
 }  // namespace qfence

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "core/state/validation.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/recovery_times.h"
 #include "daemon/api/status_documents.h"
@@ -29,6 +30,25 @@ std::int64_t get_downtime_ms(const ClusterView& view, const HostFailure& failure
                              const AffectedVm& row) {
   return (row.outcome() == AffectedVm::DOWN ? view.get_cluster_time_ms() : row.end_time_ms()) -
          failure.fault_time_ms();
+}
+
+// Until the VM was recovered or withdrawn, or else until now.
+std::int64_t get_outage_ms(const ClusterView& view, const HostFailure& failure,
+                           const AffectedVm& row) {
+  if (row.has_ready_time_ms()) {
+    return row.ready_time_ms() - failure.fault_time_ms();
+  }
+  if (row.service() == AffectedVm::DISABLED) {
+    return std::max(row.disable_time_ms(), row.end_time_ms()) - failure.fault_time_ms();
+  }
+  return is_service_pending(row.service()) ? view.get_cluster_time_ms() - failure.fault_time_ms()
+                                           : get_downtime_ms(view, failure, row);
+}
+
+// The objective at the time of the incident. One from before feature version 3 has the default.
+std::int64_t get_incident_objective_ms(Incident incident) {
+  const std::int64_t objective_ms = incident.front()->recovery_objective_ms();
+  return objective_ms != 0 ? objective_ms : get_recovery_objective_ms({});
 }
 
 Json encode_rack_fences(Incident incident, const std::string& rack) {
@@ -103,12 +123,18 @@ bool is_estimate(const ClusterView& view, const HostFailurePointer& failure) {
 
 Json encode_incident_summary(const ClusterView& view, Incident incident) {
   const IncidentTimes times = compute_incident_times(incident);
+  const std::int64_t objective_ms = get_incident_objective_ms(incident);
   std::optional<std::int64_t> max_downtime_ms;
+  std::size_t late_count = 0;
   for (const HostFailurePointer& failure : incident) {
     for (const AffectedVm& row : failure->vms()) {
       max_downtime_ms = std::max(max_downtime_ms.value_or(0), get_downtime_ms(view, *failure, row));
+      late_count += get_outage_ms(view, *failure, row) > objective_ms ? 1 : 0;
     }
   }
+  const bool is_pending =
+      times.total.count_vms(RecoveryOutcome::kDown) + times.total.count_unready_vms() > 0;
+  const char* const verdict_without_late_vm = is_pending ? "pending" : "met";
   const HostFailure& first = get_first_failure(incident);
   Json fields = {
       {"id", first.incident_id()},
@@ -120,6 +146,9 @@ Json encode_incident_summary(const ClusterView& view, Incident incident) {
       {"down_count", times.total.count_vms(RecoveryOutcome::kDown)},
       {"withdrawn_count", times.total.count_vms(RecoveryOutcome::kWithdrawn)},
       {"is_estimate", std::ranges::any_of(incident, std::bind_front(is_estimate, std::cref(view)))},
+      {"objective_ms", objective_ms},
+      {"late_count", late_count},
+      {"verdict", late_count > 0 ? "missed" : verdict_without_late_vm},
       {"max_downtime_ms", encode_optional(max_downtime_ms)}};
   fields.update(encode_incident_times(times));
   return fields;
@@ -141,8 +170,8 @@ Json encode_failed_host(const HostFailure& clock, const HostFailure& failure) {
           {"vm_count", failure.vms_size()}};
 }
 
-Json encode_affected_vm(const ClusterView& view, const HostFailure& failure,
-                        const AffectedVm& row) {
+Json encode_affected_vm(const ClusterView& view, const HostFailure& failure, const AffectedVm& row,
+                        std::int64_t objective_ms) {
   const RecoveryOutcome outcome = classify_recovery(row);
   const Vm* vm = outcome == RecoveryOutcome::kDown || outcome == RecoveryOutcome::kNotReady
                      ? view.get_state().find_vm(VmId(row.id()))
@@ -159,6 +188,8 @@ Json encode_affected_vm(const ClusterView& view, const HostFailure& failure,
           {"started_ms", encode_phase(row.has_start_time_ms(), row.start_time_ms())},
           {"running_ms", encode_phase(row.outcome() == AffectedVm::RECOVERED, row.end_time_ms())},
           {"ready_ms", encode_phase(row.has_ready_time_ms(), row.ready_time_ms())},
+          {"outage_ms", get_outage_ms(view, failure, row)},
+          {"is_late", get_outage_ms(view, failure, row) > objective_ms},
           {"recovery_host", encode_text(row.recovery_host())},
           {"reason", vm != nullptr ? Json(explain_vm(view, *vm)) : Json()}};
 }
@@ -232,10 +263,12 @@ Result<HttpResponse> render_incident(const ClusterView& view, std::string_view i
   for (const HostFailurePointer& failure : *incident) {
     hosts.push_back(encode_failed_host(clock, *failure));
     for (const AffectedVm& row : failure->vms()) {
-      vms.push_back(encode_affected_vm(view, *failure, row));
+      vms.push_back(encode_affected_vm(view, *failure, row, get_incident_objective_ms(*incident)));
     }
   }
-  return make_read_response(view, {{"incident", encode_incident_summary(view, *incident)},
+  return make_read_response(view, {{"cluster_name", view.get_state().get_cluster_name()},
+                                   {"time_ms", view.get_wall_time_ms()},
+                                   {"incident", encode_incident_summary(view, *incident)},
                                    {"hosts", std::move(hosts)},
                                    {"vms", std::move(vms)}});
 }

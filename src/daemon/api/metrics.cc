@@ -289,9 +289,26 @@ void add_headroom_metrics(const char* domain, const std::vector<HeadroomShortfal
                        "of the VMs in qfence_loss_queued_vms.", metrics);
 }
 
+void add_forecast_metrics(const FleetForecast& forecast, MetricSet& metrics) {
+  metrics.add_sample("recovery_objective_seconds", "The setting recovery_objective_ms.",
+                     to_seconds(from_milliseconds(forecast.objective_ms)));
+  metrics.add_sample("forecast_unmeasured_vms", "VMs whose forecast rests on no timed boot.",
+                     forecast.unmeasured_vm_count + forecast.unchecked_vm_count);
+  const auto add_ready_time = metrics.add_duration_family(
+      "forecast_ready_seconds",
+      "Time until the last VM would be ready, after the worst loss of one host or rack.", "domain");
+  for (const auto& [name, domain] : {std::pair("host", &forecast.host), {"rack", &forecast.rack}}) {
+    metrics.add_sample("forecast_late_vms",
+                       "VMs that would miss the objective after the loss of their host or rack.",
+                       domain->late_vm_count, {{"domain", name}});
+    add_ready_time(name, domain->slowest_vm ? domain->slowest_vm->ready_ms : 0);
+  }
+}
+
 }  // namespace
 
 std::string render_metrics(const ClusterView& view, const HeadroomPointer& headroom,
+                           const FleetForecast* forecast,
                            const std::map<int, std::uint64_t>& response_counts) {
   MetricSet metrics;
   if (const Host* self = view.get_state().find_host(view.get_local().self)) {
@@ -308,6 +325,9 @@ std::string render_metrics(const ClusterView& view, const HeadroomPointer& headr
   if (headroom) {
     add_headroom_metrics("host", headroom->headroom.host_shortfalls, metrics);
     add_headroom_metrics("rack", headroom->headroom.rack_shortfalls, metrics);
+  }
+  if (forecast != nullptr) {
+    add_forecast_metrics(*forecast, metrics);
   }
   for (const auto& [status, count] : response_counts) {
     metrics.add_sample("api_responses_total", "API responses by HTTP status.", count,

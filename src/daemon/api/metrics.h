@@ -10,8 +10,9 @@
 namespace qfence {
 
 // The Prometheus text of docs/monitoring.md. No series exists for each host or for each running VM,
-// so scraping every host does not cost O(hosts^2). `headroom` may be null.
+// so scraping every host does not cost O(hosts^2). `headroom` and `forecast` may be null.
 std::string render_metrics(const ClusterView& view, const HeadroomPointer& headroom,
+                           const FleetForecast* forecast,
                            const std::map<int, std::uint64_t>& response_counts);
 
 }  // namespace qfence

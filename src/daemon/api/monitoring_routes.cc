@@ -8,26 +8,30 @@ namespace qfence {
 namespace {
 
 constexpr Duration kReadinessTimeout = 3s;
-// After these timeouts, the answer uses the previous headroom.
+// After these timeouts, the answer uses the previous headroom and forecast.
 constexpr Duration kHeadroomTimeout = 40ms;
 constexpr Duration kInvalidHeadroomTimeout = 200ms;
 
-void wait_for_headroom(ApiContext& context, const Task& done) {
+void wait_for_analyses(ApiContext& context, const Task& done) {
   const Duration timeout =
       context.analyzer.has_valid_headroom() ? kHeadroomTimeout : kInvalidHeadroomTimeout;
   const auto complete =
       race_with_timeout(context, timeout, [done](bool /*is_success*/) { done(); });
   const ClusterView view = context.make_view(true);
-  context.analyzer.refresh_headroom(view.get_local().state, view.get_health(),
-                                    [complete] { complete(true); });
+  context.analyzer.refresh_headroom(
+      view.get_local().state, view.get_health(), [&context, complete] {
+        context.analyzer.refresh_forecast(context.backend.get_local_state(),
+                                          [complete] { complete(true); });
+      });
 }
 
 void get_status(ApiContext& context, const RouteCallPointer& call) {
   const auto respond = [&context, call](bool is_linearizable) {
-    wait_for_headroom(context, [&context, call, is_linearizable] {
+    wait_for_analyses(context, [&context, call, is_linearizable] {
       call->respond(render_status(
           context.make_view(!is_linearizable),
-          context.analyzer.has_valid_headroom() ? context.analyzer.get_headroom() : nullptr));
+          context.analyzer.has_valid_headroom() ? context.analyzer.get_headroom() : nullptr,
+          context.analyzer.get_forecast()));
     });
   };
   if (find_flag(call->query, "stale").value_or(false)) {
@@ -38,11 +42,11 @@ void get_status(ApiContext& context, const RouteCallPointer& call) {
 }
 
 void get_metrics(ApiContext& context, const RouteCallPointer& call) {
-  wait_for_headroom(context, [&context, call] {
+  wait_for_analyses(context, [&context, call] {
     call->respond(HttpResponse{
         .content_type = "text/plain; version=0.0.4; charset=utf-8",
         .body = render_metrics(context.make_view(true), context.analyzer.get_headroom(),
-                               context.response_counts)});
+                               context.analyzer.get_forecast(), context.response_counts)});
   });
 }
 

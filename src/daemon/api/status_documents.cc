@@ -8,6 +8,7 @@
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/failover_documents.h"
+#include "daemon/api/forecast_documents.h"
 #include "daemon/api/incident_documents.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/log_health.h"
@@ -144,7 +145,8 @@ Json encode_problem_vms(const ClusterState& state) {
 
 }  // namespace
 
-HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom) {
+HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom,
+                           const FleetForecast* forecast) {
   const ClusterState& state = view.get_state();
   const ClusterSummary summary = summarize_cluster(view);
   const RecoverySummary recovery = summarize_recovery(view);
@@ -152,6 +154,9 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
   std::vector<std::string> warnings =
       list_warnings(view, summary, headroom ? &headroom->headroom : nullptr);
   std::ranges::move(list_failover_warnings(failover), std::back_inserter(warnings));
+  if (forecast != nullptr) {
+    std::ranges::move(list_forecast_warnings(*forecast), std::back_inserter(warnings));
+  }
   const ReadinessSummary readiness = summarize_readiness(view);
   if (const std::vector<const Vm*>& vms = readiness.unready_vms; !vms.empty()) {
     warnings.push_back(fmt::format("VMs that run but are not ready: {}; VM {}: {}", vms.size(),
@@ -191,14 +196,17 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
        {"down_vms", encode_down_vms(view, recovery)},
        {"queue", encode_queue_preview(view)},
        {"headroom", headroom ? encode_headroom(*headroom) : Json()},
+       {"forecast", forecast != nullptr ? encode_fleet_forecast(*forecast) : Json()},
        {"problem_vms", encode_problem_vms(view.get_state())},
        {"warnings", warnings}});
 }
 
 HttpResponse render_prediction(const ClusterView& view, const FailurePrediction& prediction) {
   const auto encode_host_name = [&](HostId id) { return encode_text(view.find_host_name(id)); };
+  const PlanForecast forecast(view, prediction);
   Json fields = {{"failed_hosts", encode_array(prediction.failed_hosts, encode_host_name)},
                  {"quorum_survives", prediction.has_quorum},
+                 {"forecast", forecast.encode_summary()},
                  {"placements", Json::array()},
                  {"queued", Json::array()},
                  {"stopped", Json::array()}};
@@ -212,6 +220,7 @@ HttpResponse render_prediction(const ClusterView& view, const FailurePrediction&
       if (std::ranges::count(prediction.failed_hosts, vm.host) != 0) {
         row["failover_ms"] = encode_milliseconds(get_failover_time(view.get_state(), vm));
       }
+      forecast.add_vm_fields(vm.id, row);
       fields["placements"].push_back(std::move(row));
     } else {
       row["reason"] = placement.reason;

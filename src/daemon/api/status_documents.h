@@ -8,8 +8,9 @@
 
 namespace qfence {
 
-// `headroom` may be null.
-HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom);
+// `headroom` and `forecast` may be null.
+HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom,
+                           const FleetForecast* forecast);
 HttpResponse render_recovery(const ClusterView& view);
 HttpResponse render_prediction(const ClusterView& view, const FailurePrediction& prediction);
 

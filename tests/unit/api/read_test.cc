@@ -173,7 +173,7 @@ TEST(ApiReadTest, StatusDoesNotWaitForASlowHeadroomComputation) {
   api.is_background_paused = false;
   api.advance_time({});
   EXPECT_EQ(request_json(api, "GET /v1/status")["headroom"]["rack"]["survivable"], true);
-  EXPECT_EQ(api.background_task_count, 1U);
+  EXPECT_EQ(api.background_task_count, 2U) << "one headroom and one forecast";
 }
 
 TEST(ApiReadTest, HeadroomIsNeitherComputedNorOutdatedWhileARecoveryStartsVms) {
@@ -185,7 +185,7 @@ TEST(ApiReadTest, HeadroomIsNeitherComputedNorOutdatedWhileARecoveryStartsVms) {
   model.run_planner();
   api.service.publish_events({{ClusterEventKind::kHostFenced, model.get_state().get_revision()}});
   EXPECT_EQ(request_json(api, "GET /v1/status")["headroom"], nullptr);
-  EXPECT_EQ(api.background_task_count, 1U);
+  EXPECT_EQ(api.background_task_count, 2U) << "one headroom and one forecast";
   model.settle();
   EXPECT_EQ(request_json(api, "GET /v1/status")["headroom"]["rack"]["survivable"], false);
 }

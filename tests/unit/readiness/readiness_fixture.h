@@ -7,6 +7,8 @@ namespace qfence {
 
 class ReadinessFixture : public ClusterFixture {
  protected:
+  using ClusterFixture::ClusterFixture;
+
   static constexpr const char* kCheck = "ready_check: 'tcp:192.0.2.1:5432'";
 
   Readiness get_vm_readiness(const std::string& name) const {

@@ -14,6 +14,7 @@ function describeOutcome(incident) {
     down > 0 && `${formatCount(down)} still down`,
     unready > 0 && `${formatCount(unready)} not ready`,
     withdrawn > 0 && `${formatCount(withdrawn)} disabled or removed`,
+    incident.late_count > 0 && `${formatCount(incident.late_count)} missed the objective of ${formatDuration(incident.objective_ms)}`,
     incident.is_estimate && 'times are estimates, and the outage may have been longer',
   ].filter(Boolean).join(', ');
 }
@@ -21,8 +22,7 @@ function describeOutcome(incident) {
 async function loadIncident(id) {
   const { incident, hosts, vms } = await readLocal(`incidents/${id}`);
   const isPending = ({ outcome }) => outcome !== 'recovered' && outcome !== 'withdrawn';
-  const getOutageMs = (vm) => vm.ready_ms ?? vm.downtime_ms;
-  vms.sort((left, right) => isPending(right) - isPending(left) || getOutageMs(right) - getOutageMs(left));
+  vms.sort((left, right) => isPending(right) - isPending(left) || right.outage_ms - left.outage_ms);
   return [
     createElement('p', { className: incident.down_count + incident.unready_count > 0 ? 'bad' : '' }, describeOutcome(incident)),
     createScrollingTable(['Priority', 'Back', 'Running after', 'Ready after'], incident.priorities.map((group) =>

@@ -49,7 +49,7 @@ function renderHeader() {
   ].filter(Boolean).join(' · ');
   getElement('dashboard').classList.toggle('unknown', !isCurrent);
   getElement('rebalance').disabled = !isCurrent;
-  getElement('readiness').disabled = !isCurrent;
+  getElement('eligible-hosts').disabled = !isCurrent;
   getElement('failover-delay').disabled = !isCurrent || isReadOnly;
 }
 

@@ -2,6 +2,7 @@
 
 import { createBadge, createBanner, createButton, createDetail, createElement, createScrollingTable, createTable, createText, getElement, updateChildren } from './dom.js';
 import { createFailover } from './failover.js';
+import { createForecast } from './forecast.js';
 import { formatCount, formatDuration, formatQuantity, formatResources } from './format.js';
 import { filterVms } from './vms.js';
 
@@ -104,6 +105,7 @@ export function renderStatus(status) {
     createBanner(status.arming.disarmed && index === 0 ? 'bad' : 'warning', text)));
   updateChildren(getElement('overview'), createStatistics(status));
   updateChildren(getElement('failover'), createFailover(status));
+  updateChildren(getElement('forecast'), createForecast(status));
   updateChildren(getElement('queue'), createQueue(status));
   updateChildren(getElement('down-vms'), createDownVms(status));
   updateChildren(getElement('datastores'), createDatastores(status));

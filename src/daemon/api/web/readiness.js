@@ -31,4 +31,4 @@ async function loadReadiness() {
   ];
 }
 
-getElement('readiness').onclick = () => showLiveDialog('Readiness', loadReadiness);
+getElement('eligible-hosts').onclick = () => showLiveDialog('Eligible hosts', loadReadiness);

@@ -1,0 +1,1 @@
+qfence_add_library(forecast qfence_placement)

@@ -1,0 +1,1 @@
+qfence_add_unit_test(forecast qfence_forecast qfence_cluster_model)
