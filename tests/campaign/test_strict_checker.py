@@ -5,11 +5,13 @@ import json
 import shutil
 from contextlib import contextmanager
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from qfence_lab.checker.history import History
-from qfence_lab.checker.strict.causes import find_latest_end_ns, is_obsolete_join
+from qfence_lab.checker.strict.causes import (check_fence_causes, find_latest_end_ns,
+                                              is_obsolete_join)
 from qfence_lab.checker.strict.timeline import Timeline
 from qfence_lab.checker.summary import compute_summary
 from qfence_lab.evidence import NS_PER_MS, NS_PER_S, Evidence
@@ -280,6 +282,30 @@ def test_rejects_falsified_pause(tmp_path):
         (hide_thaws, "liveness", "was still frozen"),
         (hide_resumed_writes, "liveness", "did not write after the thaw"),
         (write_while_frozen, "P2", "after its host's deadline")))
+
+
+def test_paused_watchdog_explains_only_a_revocation_for_an_overdue_stop():
+    def is_explained(order_s=10, target="watchdog", event="revoked",
+                     reason="cannot stop 2 VMs that must move, and runs 1 healthy ones"):
+        instance = SimpleNamespace(host="a", close_ns=40 * NS_PER_S)
+        history = SimpleNamespace(
+            evidence=SimpleNamespace(
+                end_ns=50 * NS_PER_S, format_time=str,
+                writer_log=SimpleNamespace(iterate_instances=lambda: [instance])),
+            events_by_host={"a": [{"event": "joined", "time_ns": 0},
+                                  {"event": event, "time_ns": 30 * NS_PER_S, "reason": reason}]},
+            longest_lease_ns=45 * NS_PER_S, clock_skew_ns=0, find_lease=lambda *_: None,
+            find_stop_order=lambda _: SimpleNamespace(time_ns=order_s * NS_PER_S))
+        timeline = SimpleNamespace(
+            may_lose_lease=lambda *_: False,
+            select_conditions=lambda *_: [SimpleNamespace(action="pause", target=target)])
+        return not list(check_fence_causes(history, timeline))
+    with patch("qfence_lab.checker.strict.causes.is_obsolete_join", return_value=False):
+        assert is_explained()
+        assert not is_explained(order_s=11)
+        assert not is_explained(target="daemon")
+        assert not is_explained(event="lease_lost")
+        assert not is_explained(reason="silent for 30000 ms")
 
 
 def test_join_is_obsolete_only_if_its_watchdog_died_between_append_and_election():

@@ -49,6 +49,11 @@ def test_refuses_alias_of_disk_that_is_open_on_another_host(lab):
     path.with_name("hard.img").hardlink_to(path)
     for name in ("symbolic", "hard"):
         assert "also writable by VM owner" in get_refusal(lab, name, xml.replace("owner", name))
+    (path.parent / "outer/inner").mkdir(parents=True)
+    (link := path.parent / "outer/inner/link").symlink_to("..")
+    assert "without '..'" in get_refusal(
+        lab, "dots", xml.replace(str(path), f"{link}/../IMAGE").replace("owner", "dots").replace(
+            "IMAGE", path.name))
 
     overlay_xml, overlay_path = create_file_guest(lab, "overlay")
     subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", "-u", "-F", "raw", "-b", path,

@@ -58,6 +58,31 @@ TEST_F(ImageClaimsTest, RefusesEachAliasWhileTheOtherVmsPathHangs) {
   EXPECT_EQ(add_vm("unrelated", format_disk("a/web")), "");
 }
 
+TEST_F(ImageClaimsTest, AcceptsAnAliasThatIsReadOnlyOrShareableInBothVms) {
+  ASSERT_EQ(add_vm("db", format_disk("a", "vda", "<shareable/>")), "");
+  ASSERT_EQ(add_vm("web", format_disk("b")), "");
+  const auto add_vm_with_link = [&](const std::string& name, const char* target, const char* flag) {
+    std::filesystem::create_symlink(target, directory_ / name);
+    return add_vm(name, format_disk(name, "vda", flag));
+  };
+  EXPECT_EQ(add_vm_with_link("peer", "a", "<shareable/>"), "");
+  EXPECT_THAT(add_vm_with_link("exclusive", "a", ""), HasSubstr("also writable by VM"));
+  EXPECT_THAT(add_vm_with_link("shareable", "b", "<shareable/>"), HasSubstr("VM web"));
+  EXPECT_EQ(add_vm_with_link("reader", "b", "<readonly/>"), "");
+}
+
+TEST_F(ImageClaimsTest, PendingDefinitionDoesNotStartOnAnAliasOfASupersededImage) {
+  ASSERT_EQ(add_vm("db", format_disk("a")), "");
+  std::filesystem::create_symlink("a", directory_ / "link");
+  model_->execute(
+      fmt::format("apply_vms {{ replace_disks: true "
+                  R"(vms {{ name: 'db' memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})",
+                  format_domain(format_disk("link"))));
+  ASSERT_TRUE(switch_disks("db", format_disk("copy")));
+  model_->fence_host(get_host("db").get_name());
+  EXPECT_THAT(launch_vm("db"), HasSubstr(directory_ / "copy"));
+}
+
 TEST_F(ImageClaimsTest, AcceptsTheCopyOfADirectoryWithItsLabels) {
   ASSERT_EQ(add_vm("db", format_disk("a/disk")), "");
   std::filesystem::copy(directory_ / "a", directory_ / "b",

@@ -44,6 +44,19 @@ TEST_F(BatchLogTest, BatchSynchronizesTheLogAndItsEndAtOnceWithoutGrowth) {
   EXPECT_EQ(fs::file_size(directory / "raft.log"), size_before);
 }
 
+TEST_F(BatchLogTest, AppendFailsIfEitherSynchronizationFails) {
+  store.reset();
+  for (const char* failing_name : {"raft.log", "raft.end"}) {
+    BatchLogWriter writer = BatchLogWriter::open_file(directory / "raft.log").value();
+    handle_synchronization = [&](const fs::path& path) {
+      errno = EIO;
+      return path.filename() == failing_name ? -1 : 0;
+    };
+    EXPECT_FALSE(writer.append_batch(make_batch(6, 1))) << failing_name;
+    handle_synchronization = nullptr;
+  }
+}
+
 TEST_F(BatchLogTest, LargeBatchSynchronizesTheLogBeforeItsEnd) {
   std::vector<fs::path> synchronized_names;
   handle_synchronization = [&](const fs::path& path) {

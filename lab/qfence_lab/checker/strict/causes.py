@@ -17,6 +17,7 @@ STORAGE_REPORT_NS = 10 * NS_PER_S
 MIN_STORAGE_LOSS_NS = 25 * NS_PER_S
 ELECTION_NS = 8 * NS_PER_S  # From the end of a fault to the last election that it explains.
 OVERDUE_STOP_NS = 20 * NS_PER_S  # After this, unconfirmed stops can revoke a host that renews.
+OVERDUE_STOP_REASON = "VMs that must move"  # In the reason of such a revocation.
 
 
 def is_obsolete_join(history: History, timeline: Timeline, join: Table) -> bool:
@@ -66,7 +67,7 @@ def check_fence_causes(history: History, timeline: Timeline) -> Iterator[str]:
                     renewal_ns = lease.deadline_ns - history.longest_lease_ns if lease else 0
                     is_explained = join_ns is None or timeline.may_lose_lease(
                         host, min(max(renewal_ns, join_ns), interval[0]), interval[1]
-                    ) or (row["event"] == "revoked"
+                    ) or (row["event"] == "revoked" and OVERDUE_STOP_REASON in row["reason"]
                           and has_overdue_stop(history, timeline, host, time_ns))
                 if not is_explained:
                     yield (f"no fault explains {row['event']} of {host} at "
