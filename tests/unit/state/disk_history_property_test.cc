@@ -92,7 +92,7 @@ class DiskHistory {
 
   // The host can fail after the claim, and the job can be aborted.
   void switch_image(const Chain& chain, bool is_overwritten) {
-    const std::string target = chain.front();
+    const std::string& target = chain.front();
     cluster_->execute(make_claim_command(get_vm(), format_image(target, get_file(target))));
     if (is_overwritten) {
       versions_[get_file(target)] = 0;
