@@ -49,6 +49,12 @@ Reasoning, before any test, found these:
 
 The tests of the `<obsolete>` elements showed what keys cannot do: one NBD export under two addresses has two. So a pending image remembers which one it replaces, and without keys counts as another name of it.
 
+A tester on real guests then found three more, all in what the model lacked:
+
+- `--replace-disk` also overrode the new image's label, so after a restore an intermediate overlay booted without its later writes. Only `disk confirm` overrides one now.
+- A release dropped the top image, so a commit under plain libvirt superseded nothing. The record now waits for the next adoption.
+- A commit into a local base was refused as a local copy of a shared image.
+
 In the simulator, 20 of the first 293 seeds failed, because the workload added removed VMs again with their first image. The refusal was right.
 
 ## Cost
@@ -68,6 +74,6 @@ One process, `-O2`, CPU time, one run each on a loaded machine. Every VM has an 
 
 ## What remains
 
-The state's side did not shrink. Entries of 0.6.0 must replay exactly, so pins, revisions, obsolete images and `DiskClaims` stay, and the records add about 1,400 lines.
+The state's side did not shrink. Entries of 0.6.0 must replay exactly, so pins, revisions, obsolete images and `DiskClaims` stay, and the records add about 1,700 lines.
 `DiskClaims` also still serves `vm validate`, the `virsh` guard and the check of names at admission.
 Those can go once a release no longer replays a log of 0.6.0.

@@ -4,9 +4,9 @@ import json
 
 import pytest
 
+from libvirt_guests import wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
-from libvirt_guests import wait_for_state
 from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_write
 
 
@@ -21,7 +21,7 @@ def list_images(lab, *arguments):
 
 
 def test_superseded_image_is_listed_and_needs_replace_disk_after_a_removal(lab, tmp_path):
-    xml, base = start_guest(lab)
+    xml, base = start_guest(lab, shutdown_timeout_ms=1)
     take_snapshot(lab, overlay := base.with_suffix(".snap"))
     wait_until(lambda: str(overlay) in get_stored_xml(lab))
     images = list_images(lab, "db")
@@ -46,7 +46,7 @@ def test_superseded_image_is_listed_and_needs_replace_disk_after_a_removal(lab, 
 
 
 def test_superseded_image_under_another_name_starts_only_after_a_confirmation(lab, tmp_path):
-    xml, base = start_guest(lab)
+    xml, base = start_guest(lab, shutdown_timeout_ms=1)
     take_snapshot(lab, overlay := base.with_suffix(".snap"))
     wait_until(lambda: str(overlay) in get_stored_xml(lab))
     assert lab.run_cli("vm", "remove", "db", "--wait").returncode == 0
