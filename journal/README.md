@@ -37,6 +37,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 
 ## Fencing and storage
 
+- [Image keys and labels, on the host's side](image-labels.md)
 - [The watchdog's processes, timers and files](watchdog.md)
 - [A watchdog protocol that can change](watchdog-protocol.md)
 - [The watchdog's side of the short lease](short-lease-watchdog.md)

@@ -120,8 +120,9 @@ std::string describe_possible_claim(const std::vector<DomainRecord>& records,
       return "datastore " + record.name;
     }
   }
-  return facts.is_san_device() && !records.empty()
-             ? "the SAN disk " + sanitize_text(facts.image().source())
+  const WritableDisk disk{facts.image().source()};
+  return (facts.is_san_device() || !disk.is_resolvable()) && !records.empty()
+             ? "the shared disk " + sanitize_text(disk.identity)
              : "";
 }
 

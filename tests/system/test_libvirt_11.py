@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 
-from known_issue import check_promise, mark_known_issue
 from libvirt_guests import (add_vm, create_file_guest, find_pids, read_libvirt_version,
                             wait_for_state)
 from qfence_lab.fleet import make_small_fleet
@@ -81,9 +80,8 @@ def accepts_vm(lab, xml):
         "name": "copy", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}).is_ok
 
 
-@mark_known_issue("a data file that only its image's header names has no claim")
 def test_data_file_outside_the_definition_has_one_writer(lab):
-    check_promise(not accepts_vm(lab, start_guest_with_data_file(lab)[0]))
+    assert not accepts_vm(lab, start_guest_with_data_file(lab)[0])
 
 
 def test_data_file_in_the_definition_has_one_writer(lab):

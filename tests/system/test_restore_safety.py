@@ -71,7 +71,7 @@ def test_restore_of_a_current_backup_starts_a_vm_with_a_pending_change(restored_
     wait_for_state(restored_lab, "pending", "running")
 
 
-@mark_known_issue("a VM without an image file has no disk record")
+@mark_known_issue("a VM without a writable disk has no label")
 def test_restore_notices_a_new_disk_of_a_vm_without_an_image_file(restored_lab):
     wait_until(lambda: restored_lab.get_vms()["diskless"]["state"] in ("running", "error"), 120)
     check_promise(restored_lab.get_vms()["diskless"]["state"] == "error")

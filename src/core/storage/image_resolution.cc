@@ -58,10 +58,10 @@ storage_pb::Request make_image_request(const ImageRound& round, const Vm& vm,
                             !round.state.has_feature_version(3));
   const cluster_pb::Image* record =
       find_image(round.state.get_data().disk_table.get_disks(vm.id), query.image().source());
-  sent.set_may_be_template(round.state.has_feature_version(3) &&
-                           query.image().role() == ResolvedImage::BACKING &&
-                           (record == nullptr || (record->role() == cluster_pb::Image::BACKING &&
-                                                  !record->was_written())));
+  sent.set_may_be_template(
+      round.state.has_feature_version(3) && query.image().role() == ResolvedImage::BACKING &&
+      (record == nullptr || (record->role() == cluster_pb::Image::BACKING &&
+                             !record->was_written() && !record->resolved().is_local())));
   if (datastore != nullptr) {
     sent.set_datastore_name(datastore->get_name());
     sent.set_datastore_path(datastore->spec.path());

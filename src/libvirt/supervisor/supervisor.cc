@@ -22,10 +22,10 @@
 #include "libvirt/proxy/proxy_inserter.h"
 #include "libvirt/supervisor/boot_throttle.h"
 #include "libvirt/supervisor/domain_releaser.h"
+#include "libvirt/supervisor/file_owner_restorer.h"
 #include "libvirt/supervisor/firmware_writeback.h"
 #include "libvirt/supervisor/guest_monitor.h"
 #include "libvirt/supervisor/inspection_gate.h"
-#include "libvirt/supervisor/owner_keeper.h"
 
 namespace qfence {
 namespace {
@@ -46,7 +46,7 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
   modules.push_back(make_boot_throttle(domain));
   modules.push_back(make_guest_monitor(domain));
   modules.push_back(make_domain_releaser(domain));
-  modules.push_back(make_owner_keeper(domain));
+  modules.push_back(make_file_owner_restorer(domain));
   modules.push_back(make_firmware_writeback(domain));
   return modules;
 }

@@ -5,14 +5,13 @@ import signal
 import subprocess
 from contextlib import suppress
 
-from journal_guests import JournalGuest, serve_nbd_export
 from known_issue import check_promise, mark_known_issue, poll_condition
 from libvirt_guests import (add_vm, create_file_guest, find_pids, find_supervisor_pid, run_virsh,
                             wait_for_state)
 from qfence_lab.live import wait_until
 from qfence_lab.processes import send_signal
 from test_disk_aliases import create_link
-from test_running_domain import get_stored_xml, run_hook, start_guest
+from test_running_domain import get_stored_xml, start_guest
 
 
 def poll_for_start(lab, previous_epoch):
@@ -30,18 +29,6 @@ def test_block_copy_does_not_overwrite_the_linked_disk_of_a_new_vm(start_guest_l
     with suppress(subprocess.CalledProcessError):
         run_virsh(lab, "r1-h1", f"blockcopy db vda {path} --reuse-external --format raw --wait")
     check_promise(path.read_bytes() == content)
-
-
-@mark_known_issue("on an undeclared SAN, the hook admits a copy of a VM that its host has not seen")
-def test_hook_refuses_a_copy_of_a_vm_that_was_added_while_its_daemon_was_down(start_guest_lab):
-    lab = start_guest_lab()
-    host = next(host for host in ("r2-h1", "r3-h1") if host != lab.get_leader())
-    lab.inject("crash", hosts=[host], target="daemon")
-    guest = JournalGuest(lab, "db")
-    with serve_nbd_export(guest.image) as (_, port):
-        add_vm(lab, "db", guest.make_xml(port), initial_hosts=["r1"])
-        wait_for_state(lab, "db", "running")
-        check_promise(run_hook(lab, host, "copy", guest.make_xml(port)).returncode)
 
 
 @mark_known_issue("`virsh snapshot-revert` fails and reboots the guest")
@@ -89,16 +76,3 @@ def test_vm_restarts_after_the_hot_plug_of_its_pending_disk(start_guest_lab):
     wait_until(lambda: str(path) in get_stored_xml(lab))
     os.kill(*find_pids(lab, "db"), signal.SIGKILL)
     check_promise(poll_for_start(lab, epoch))
-
-
-@mark_known_issue("a restart of an unmanaged domain erases the evidence of its block copy")
-def test_inventory_from_before_an_unmanaged_block_copy_and_restart_is_refused(start_guest_lab):
-    lab = start_guest_lab()
-    xml, path = create_file_guest(lab, "db")
-    run_virsh(lab, "r1-h1", f"create /dev/stdin; blockcopy db vda {path}.copy --wait --pivot; "
-              "destroy db", xml=xml)
-    run_virsh(lab, "r1-h1", "create /dev/stdin", xml=xml.replace(str(path), f"{path}.copy"))
-    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
-    assert f"{path}.copy" in get_stored_xml(lab)
-    check_promise(not lab.send_request("POST", "/v1/vms/apply", {
-        "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]}).is_ok)

@@ -23,11 +23,11 @@ def lab(start_unchecked_lab):
 
 
 def start_guest_with_second_disk(lab):
-    """Returns the XML of db without that disk, and the path of its disk record."""
+    """Returns the XML of db without that disk, and the path of its label."""
     devices = f"""<controller type='scsi' model='virtio-scsi'/><disk type='file'>
         <source file='{create_file_guest(lab, "data")[1]}'/><target dev='sdb' bus='scsi'/></disk>"""
     xml, path = start_guest(lab, devices, max_restart=0, max_relocate=0)
-    wait_until((record_path := path.parent / ".qfence-disks/db").exists)
+    wait_until((record_path := path.parent / ".qfence/images" / path.name).exists)
     return xml.replace(devices, ""), record_path
 
 
@@ -38,7 +38,7 @@ def restore_guest(lab, tmp_path):
         lambda: (state := lab.get_vms("r1")["db"]["state"]) in ("running", "error") and state, 120)
 
 
-@mark_known_issue("a disk record that cannot be replaced still names the old image")
+@mark_known_issue("a label that cannot be replaced still names the old image")
 def test_restore_notices_a_block_copy_whose_record_was_not_written(lab, tmp_path):
     _, record_path = start_guest_with_second_disk(lab)
     old_record = record_path.read_bytes()

@@ -2,8 +2,8 @@
 
 #include "images/image_access.h"
 #include "libvirt/disks/image_locks.h"
+#include "libvirt/supervisor/file_owner_restorer.h"
 #include "libvirt/supervisor/firmware_writeback.h"
-#include "libvirt/supervisor/owner_keeper.h"
 #include "unit/libvirt/image_fixture.h"
 
 namespace qfence {

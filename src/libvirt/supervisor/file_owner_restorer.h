@@ -13,6 +13,6 @@ namespace qfence {
 Status restore_image_owners(const std::string& live_xml, uid_t user, gid_t group);
 
 // Does so for QEMU's user after an I/O error, and periodically for errors that pause no guest.
-std::unique_ptr<SupervisorModule> make_owner_keeper(SupervisedDomain& domain);
+std::unique_ptr<SupervisorModule> make_file_owner_restorer(SupervisedDomain& domain);
 
 }  // namespace qfence

@@ -1,4 +1,4 @@
-#include "libvirt/supervisor/owner_keeper.h"
+#include "libvirt/supervisor/file_owner_restorer.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -39,9 +39,9 @@ unsigned int read_process_id(const Process& process, std::string_view field) {
   return id;
 }
 
-class OwnerKeeper : public SupervisorModule {
+class FileOwnerRestorer : public SupervisorModule {
  public:
-  explicit OwnerKeeper(SupervisedDomain& domain) : domain_(domain) {}
+  explicit FileOwnerRestorer(SupervisedDomain& domain) : domain_(domain) {}
 
   MonotonicTime update(MonotonicTime now) override {
     constexpr Duration kOwnerCheckInterval = 10s;
@@ -99,8 +99,8 @@ Status restore_image_owners(const std::string& live_xml, uid_t user, gid_t group
   return {};
 }
 
-std::unique_ptr<SupervisorModule> make_owner_keeper(SupervisedDomain& domain) {
-  return std::make_unique<OwnerKeeper>(domain);
+std::unique_ptr<SupervisorModule> make_file_owner_restorer(SupervisedDomain& domain) {
+  return std::make_unique<FileOwnerRestorer>(domain);
 }
 
 }  // namespace qfence
