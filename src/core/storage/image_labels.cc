@@ -101,7 +101,7 @@ bool needs_label(const ImageFacts& facts, const ImageLabel& label) {
   if (stored.cluster_id().empty()) {
     return true;
   }
-  if (!is_exclusive_top(image)) {
+  if (!is_exclusive_top(image) && stored.vm() != label.vm()) {
     return is_labeled_as_top(stored, image) && !is_labeled_as_top(label, image);
   }
   return stored.cluster_id() != label.cluster_id() || stored.vm() != label.vm() ||

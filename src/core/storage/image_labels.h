@@ -20,8 +20,8 @@ bool is_restored_cluster(const ClusterState& state);
 // `images` are those of the VM's definition.
 storage_pb::ImageLabel make_label(const ClusterState& state, const Vm& vm,
                                   const std::vector<storage_pb::ImageFacts>& images);
-// Whether `label`, a result of make_label(), must replace that of `facts`. The first VM that has an
-// image below or instead of its top image labels it, and no later one.
+// Whether `label`, a result of make_label(), must replace that of `facts`. Of the VMs that have an
+// image below or instead of a top image, the first one keeps its label current.
 bool needs_label(const storage_pb::ImageFacts& facts, const storage_pb::ImageLabel& label);
 
 // Fails if the cluster was restored from a backup that predates the label of one of `images`, and

@@ -70,6 +70,18 @@ Result<std::vector<std::filesystem::path>> list_siblings(const std::filesystem::
   return make_error(ErrorCode::kSystem, "cannot list {}: {}", directory.string(), error.message());
 }
 
+// Returns the element below backing_store whose file is `path`. A commit or a pull that the
+// definition has not followed leaves such a header. The images between still show the same data.
+pugi::xml_node find_lower_image(pugi::xml_node backing_store, const std::filesystem::path& path) {
+  for (const pugi::xml_node image : list_backing_images(backing_store)) {
+    if (std::error_code error;
+        std::filesystem::equivalent(get_source_path(image.child("source")), path, error)) {
+      return image;
+    }
+  }
+  return {};
+}
+
 // An element may correct a header whose path is obsolete. The two files then have the same name, or
 // the header's is gone.
 Result<bool> is_backing_file_omitted(const std::filesystem::path& backing_path,
@@ -89,6 +101,9 @@ Result<bool> is_backing_file_omitted(const std::filesystem::path& backing_path,
   }
   if ((backing->st_dev == stated->st_dev && backing->st_ino == stated->st_ino) ||
       (S_ISBLK(backing->st_mode) && backing->st_rdev == stated->st_rdev)) {
+    return false;
+  }
+  if (find_lower_image(backing_store, backing_path)) {
     return false;
   }
   return backing_path.filename() != stated_path.filename() ? true

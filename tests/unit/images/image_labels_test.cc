@@ -55,6 +55,13 @@ TEST_F(ImageLabelsTest, RefusesAnImageThatWasCopiedToAnotherDirectoryUntilItIsCo
       model_->get_state().get_cluster_id());
 }
 
+TEST_F(ImageLabelsTest, RefusalNamesTheLastOfSeveralSwitches) {
+  start_and_back_up(format_disk("a"));
+  ASSERT_TRUE(switch_disks("db", format_disk("b")));
+  ASSERT_TRUE(switch_disks("db", format_disk("c")));
+  EXPECT_THAT(restore_and_launch(), HasSubstr(describe_last_write("c")));
+}
+
 TEST_F(ImageLabelsTest, RefusesAnImageThatAnEditHasReplaced) {
   start_and_back_up(format_disk("a/db"));
   model_->execute("disable_vm { vm: 'db' }");

@@ -29,6 +29,14 @@ TEST_F(TopImageTest, RefusesBackingStoreThatOmitsAnImage) {
   EXPECT_EQ(check_disk(top), "");
 }
 
+TEST_F(TopImageTest, AcceptsAHeaderThatACommitHasRewritten) {
+  const std::string base = create_image("0/base");
+  const std::string middle = create_image("1/middle", base);
+  std::string chain = make_backing_store(middle);
+  chain.insert(chain.rfind('<'), make_backing_store(base));
+  EXPECT_EQ(check_disk(create_image("2/top", base), chain), "");
+}
+
 TEST_F(TopImageTest, AcceptsBackingStoreThatCorrectsAnObsoletePath) {
   create_image("old/base");
   const std::string base = create_image("new/base");
