@@ -51,4 +51,19 @@ Without the list of other VMs' paths, the search for a newer overlay would have 
 
 ## The cost of a launch
 
-MEASUREMENTS
+One file guest, restarted 20 times in each of two labs in turn, with a load average of 120 to 130 on 32 cores. The new build predates the QMP proxy.
+
+| from the launch request, ms | 0.6.0 | keys and labels |
+|---|---|---|
+| To QEMU's start: least, median, most | 37, 62, 97 | 39, 55, 83 |
+| To the running guest: least, median, 90%, most | 451, 684, 954, 998 | 528, 686, 822, 859 |
+
+No difference exceeds the noise. Two earlier runs showed 350 ms more, because the script took the last `disk_opened` row, which that build logged repeatedly.
+Not measured: an idle machine, the two RADOS reads of an RBD launch, and the gain from no longer resolving thousands of other VMs' paths.
+
+## Found by a tester
+
+- A former image was labeled only once, so after two switches a restore named the first overlay as the last. Each of a VM's labels now follows every switch.
+- The content key made a template "shared", so a commit into it was refused as a stale local copy.
+- A commit between two backing images that ended in a partition left a header that skips a stated image, which refused the start. The stated chain shows the same data, and is now accepted.
+  Dropping the skipped image was tried and withdrawn: the header of a `--reuse-external` overlay can skip an image that holds writes.

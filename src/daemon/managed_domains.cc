@@ -156,6 +156,7 @@ std::vector<WritableDisk> list_image_names(const ImageFacts& facts) {
   }
   std::erase(names, "");
   std::vector<WritableDisk> disks;
+  disks.reserve(names.size());
   for (std::string& name : names) {
     disks.push_back(
         {std::move(name), image.is_shareable(),

@@ -82,7 +82,7 @@ Result<std::optional<ImageLabel>> import_sidecars(const storage_pb::ImageQuery& 
   const auto owner_text =
       read_small_file(file.parent_path() / kOwnerRecordDirectory / file.filename());
   QFENCE_RETURN_IF_ERROR(owner_text);
-  const std::optional<ImageLabel> owner = parse_owner_record(owner_text->value_or(""), image);
+  std::optional<ImageLabel> owner = parse_owner_record(owner_text->value_or(""), image);
   if ((owner && owner->vm() != query.vm()) || !image.source().starts_with('/') ||
       query.vm().empty()) {
     return owner;

@@ -148,7 +148,7 @@ class ImageAgentFixture : public ImageFixture {
 
  private:
   void answer_request(ImageAgent& agent, const storage_pb::Request& request) {
-    storage_pb::ImageQuery query = request.image();
+    const storage_pb::ImageQuery& query = request.image();
     queried_sources_.push_back(query.image().source());
     if (hung_sources_.contains(query.image().source())) {
       return;
