@@ -87,10 +87,10 @@ def lab(start_module_lab, ceph, tmp_path_factory):
     add_guests(lab, ceph)
     run_checked(lab, "cluster", "backup", tmp_path / "backup")
     change_disks(lab, ceph, directory)
-    for host in lab.hosts:
-        run_virsh(lab, host, "pool-define /dev/stdin; pool-autostart vms",
-                  xml=" ".join(run_virsh(lab, host, "pool-dumpxml", "vms")))
     restore_in_place(lab, tmp_path)
+    for host in lab.hosts:
+        run_virsh(lab, host, "pool-create-as", "vms", "dir", "--target",
+                  lab.cluster.hypervisor.get_home(lab.hosts["r3-h1"]))
     return lab
 
 
