@@ -64,6 +64,7 @@ Not measured: an idle machine, the two RADOS reads of an RBD launch, and the gai
 ## Found by a tester
 
 - A former image was labeled only once, so after two switches a restore named the first overlay as the last. Each of a VM's labels now follows every switch.
+- A VM that has not run has no keys, so a block copy overwrote its disk behind a link, which 0.6.0 refused. A job's target is now compared with such sources.
 - The content key made a template "shared", so a commit into it was refused as a stale local copy.
 - A commit between two backing images that ended in a partition left a header that skips a stated image, which refused the start. The stated chain shows the same data, and is now accepted.
   Dropping the skipped image was tried and withdrawn: the header of a `--reuse-external` overlay can skip an image that holds writes.

@@ -13,7 +13,7 @@ from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from test_datastores import run_checked
 from test_disk_aliases import create_link, remove_image_lock, wait_for_label, wait_for_list_entry
-from test_running_domain import get_stored_xml, run_hook
+from test_running_domain import get_stored_xml, run_hook, start_guest
 from test_upgraded_hosts import upgrade_daemons
 
 pytestmark = pytest.mark.xdist_group("image_keys")
@@ -160,3 +160,13 @@ def test_inventory_from_before_an_unmanaged_block_copy_and_restart_is_refused(st
     assert f"{path}.copy" in get_stored_xml(lab)
     assert not lab.send_request("POST", "/v1/vms/apply", {
         "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]}).is_ok
+
+
+def test_block_copy_does_not_overwrite_the_linked_disk_of_a_new_vm(lab):
+    start_guest(lab)
+    xml, path = create_file_guest(lab, "web")
+    add_vm(lab, "web", xml.replace(str(path), str(create_link(path))), enabled=False)
+    path.write_bytes(content := b"d" * path.stat().st_size)
+    with pytest.raises(subprocess.CalledProcessError):
+        run_virsh(lab, "r1-h1", f"blockcopy db vda {path} --reuse-external --format raw --wait")
+    assert path.read_bytes() == content

@@ -43,7 +43,8 @@ std::optional<Response> find_resolution_failure(const ImageResolution& resolutio
 Status check_link_targets(const DiskTable& table, VmId vm, const std::vector<ImageFacts>& images) {
   for (const ImageFacts& facts : images) {
     cluster_pb::Image target;
-    target.set_source(facts.canonical_path());
+    target.set_source(facts.overlapping_source().empty() ? facts.canonical_path()
+                                                         : facts.overlapping_source());
     if (const DiskTable::User user = table.find_other_user(vm, target, DiskTable::Use::kExclusive);
         user.image != nullptr && facts.image().role() != ResolvedImage::BACKING) {
       return make_error(ErrorCode::kConflict, "disk {} is also writable by VM {}",
@@ -51,6 +52,38 @@ Status check_link_targets(const DiskTable& table, VmId vm, const std::vector<Ima
     }
   }
   return {};
+}
+
+// Has the helper compare each new writable image with the disks of the VMs that have no keys,
+// because they have not run since they were added, or since the upgrade.
+void add_unresolved_sources(const ClusterState& state, const Vm& vm,
+                            std::vector<ImageQuery>& queries) {
+  const DiskTable& table = state.get_data().disk_table;
+  for (ImageQuery& query : queries) {
+    const cluster_pb::Image* own = find_image(table.get_disks(vm.id), query.image().source());
+    if (query.image().role() != ResolvedImage::AUXILIARY ||
+        (own != nullptr && own->was_written()) ||
+        !WritableDisk{query.image().source()}.is_resolvable()) {
+      continue;
+    }
+    const auto add_source = [&](VmId owner, const std::string& source) {
+      if (owner != vm.id && WritableDisk{source}.is_resolvable() && is_valid_utf8(source)) {
+        query.add_compared_sources(source);
+      }
+    };
+    for (const cluster_pb::VmDisks& disks : table.get_records()) {
+      for (const cluster_pb::Image& image : disks.images()) {
+        if (!image.has_resolved() && is_written(image) && !image.is_shareable()) {
+          add_source(VmId(disks.vm()), image.source());
+        }
+      }
+    }
+    if (!state.has_feature_version(3)) {
+      for (const auto& [owner, disk] : state.get_data().disk_claims.list_claims()) {
+        add_source(disk.is_written() && !disk.is_shareable ? owner : vm.id, disk.identity);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -268,6 +301,7 @@ class ImageAgent::Reconciliation {
         *queries.emplace_back().mutable_image() = image;
       }
       add_compared_sources(state_, vm_, queries);
+      add_unresolved_sources(state_, vm_, queries);
       resolution = ImageResolution(std::move(queries));
     }
     resolution.send_requests(round_, vm_);

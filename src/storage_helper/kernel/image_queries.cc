@@ -4,9 +4,12 @@
 #include <fmt/ranges.h>
 #include <openssl/sha.h>
 
+#include <atomic>
+#include <future>
 #include <span>
 
 #include "base/os/files.h"
+#include "base/os/threads.h"
 #include "core/storage/image_labels.h"
 #include "images/image_access.h"
 #include "images/image_resolver.h"
@@ -62,24 +65,64 @@ Status set_content_key(ImageFacts& facts) {
   return {};
 }
 
-Status compare_sources(const ImageQuery& query, ImageFacts& facts) {
+// Returns the first of query.compared_sources from next_index on that overlaps `image`, or "".
+Result<std::string> find_overlapping_source(const ImageQuery& query,
+                                            const cluster_pb::ResolvedImage& image,
+                                            std::atomic<int>& next_index) {
+  const bool is_launch = query.image().role() == cluster_pb::ResolvedImage::TOP;
   ImageQuery other;
   other.set_libvirt_pid_directory(query.libvirt_pid_directory());
-  for (const std::string& source : query.compared_sources()) {
+  for (int index = 0; (index = next_index++) < query.compared_sources_size();) {
+    const std::string& source = query.compared_sources(index);
     // A volume's file may lie on storage that hangs. Its label names it.
-    if (source.starts_with("volume:") &&
+    if (is_launch && source.starts_with("volume:") &&
         !derive_volume_path(query.libvirt_pid_directory(), source).starts_with("/dev/")) {
       continue;
     }
     other.mutable_image()->set_source(source);
-    const Result<ImageFacts> other_facts = resolve_image(other);
-    QFENCE_RETURN_IF_ERROR(other_facts);
-    if (have_overlap(facts.image(), other_facts->image())) {
-      facts.set_overlapping_source(source);
-      break;
+    const Result<ImageFacts> facts = resolve_image(other);
+    if (facts && have_overlap(image, facts->image())) {
+      return source;
+    }
+    if (!facts && is_launch) {
+      return tl::unexpected(facts.error());
+    }
+  }
+  return "";
+}
+
+// The sources for a job's target lie on any storage, so one that hangs is left out.
+std::string find_overlap_with_timeout(const ImageQuery& query,
+                                      const cluster_pb::ResolvedImage& image) {
+  constexpr int kMaxThreadCount = 16;
+  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  const auto shared = std::make_shared<std::pair<const ImageQuery, std::atomic<int>>>(query, 0);
+  std::vector<std::future<std::string>> results;
+  while (std::ssize(results) < std::min(query.compared_sources_size(), kMaxThreadCount)) {
+    const auto result = std::make_shared<std::promise<std::string>>();
+    results.push_back(result->get_future());
+    start_thread("image-comparer", [shared, image, result] {
+      result->set_value(find_overlapping_source(shared->first, image, shared->second).value_or(""));
+    }).detach();
+  }
+  for (std::future<std::string>& result : results) {
+    if (std::string source =
+            result.wait_until(deadline) == std::future_status::ready ? result.get() : "";
+        !source.empty()) {
+      return source;
     }
   }
   return {};
+}
+
+Status compare_sources(const ImageQuery& query, ImageFacts& facts) {
+  if (query.image().role() != cluster_pb::ResolvedImage::TOP) {
+    facts.set_overlapping_source(find_overlap_with_timeout(query, facts.image()));
+    return {};
+  }
+  std::atomic<int> next_index = 0;
+  return find_overlapping_source(query, facts.image(), next_index)
+      .map([&](const std::string& source) { facts.set_overlapping_source(source); });
 }
 
 }  // namespace

@@ -19,18 +19,6 @@ def poll_for_start(lab, previous_epoch):
                           and vm["epoch"] > previous_epoch, 8)
 
 
-@mark_known_issue("a block job misses a VM that has never started and names its target by a link")
-def test_block_copy_does_not_overwrite_the_linked_disk_of_a_new_vm(start_guest_lab):
-    lab = start_guest_lab()
-    start_guest(lab)
-    xml, path = create_file_guest(lab, "web")
-    add_vm(lab, "web", xml.replace(str(path), str(create_link(path))), enabled=False)
-    path.write_bytes(content := b"d" * path.stat().st_size)
-    with suppress(subprocess.CalledProcessError):
-        run_virsh(lab, "r1-h1", f"blockcopy db vda {path} --reuse-external --format raw --wait")
-    check_promise(path.read_bytes() == content)
-
-
 @mark_known_issue("`virsh snapshot-revert` fails and reboots the guest")
 def test_revert_to_an_internal_snapshot_keeps_the_guest(start_guest_lab):
     lab = start_guest_lab()

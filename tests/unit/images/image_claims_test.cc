@@ -1,6 +1,7 @@
 // QEMU opens an image for writing only if the committed state assigns it to that VM.
 
 #include "unit/images/image_agent_fixture.h"
+#include "unit/known_issues/known_issue.h"
 
 namespace qfence {
 namespace {
@@ -132,6 +133,16 @@ TEST_F(ImageClaimsTest, RequestIsAnsweredOnlyAfterACommit) {
   EXPECT_EQ(request_image("web", "absent"), "");
 }
 
+TEST_F(ImageClaimsTest, RequestIsComparedWithTheDisksOfVmsThatHaveNotRun) {
+  ASSERT_EQ(add_vm("db", format_disk("db")), "");
+  std::filesystem::create_symlink(create_image("data"), directory_ / "link");
+  model_->execute(fmt::format(
+      R"(apply_vms {{ vms {{ name: 'new' enabled: false memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})",
+      format_domain(format_disk("link"))));
+  EXPECT_THAT(request_image("db", "data"), HasSubstr("VM new"));
+  EXPECT_EQ(request_image("db", "other"), "");
+}
+
 TEST_F(ImageClaimsTest, CollisionOfRunningGuestsIsAProblemAndChangesNoLabel) {
   ASSERT_EQ(add_vm("db", format_disk("a")), "");
   std::filesystem::create_symlink("a", directory_ / "link");
@@ -157,6 +168,26 @@ TEST_F(ImageClaimsTest, FileThatTheLaunchCreatesIsResolvedOnceTheGuestRuns) {
   ASSERT_EQ(launch_vm("db"), "");
   std::filesystem::create_hard_link(directory_ / "late", directory_ / "hard");
   EXPECT_THAT(add_vm("web", format_disk("hard")), HasSubstr("VM db"));
+}
+
+using ImageClaimsKnownIssueTest = ImageClaimsTest;
+
+TEST_F(ImageClaimsKnownIssueTest, ProtectsTheTemplateOfACloneThatHasNotRun) {
+  create_image("overlay", create_image("base"));
+  model_->execute(fmt::format(
+      R"(apply_vms {{ vms {{ name: 'new' enabled: false memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})",
+      format_domain(format_disk("overlay"))));
+  CHECK_KNOWN_ISSUE(!add_vm("editor", format_disk("base")).empty(), "no host has read its header");
+}
+
+TEST_F(ImageClaimsKnownIssueTest, RefusesALocalBaseThatDiffersBetweenTheSamples) {
+  const std::string base = create_image("local/base");
+  std::filesystem::resize_file(base, 64 << 20);
+  create_image("overlay", base);
+  ASSERT_EQ(add_vm("db", format_disk("overlay")), "");
+  std::fstream(base).seekp((3 << 20) + 50'000).put('x');
+  model_->fence_host(get_host("db").get_name());
+  CHECK_KNOWN_ISSUE(!launch_vm("db").empty(), "the key covers only samples");
 }
 
 }  // namespace
