@@ -88,10 +88,7 @@ def lab(start_module_lab, ceph, tmp_path_factory):
     run_checked(lab, "cluster", "backup", tmp_path / "backup")
     change_disks(lab, ceph, directory)
     restore_in_place(lab, tmp_path)
-    for host in lab.hosts:
-        run_virsh(lab, host, "pool-create-as", "vms", "dir", "--target",
-                  lab.cluster.hypervisor.get_home(lab.hosts["r3-h1"]))
-    return lab
+    return create_pools(lab)  # The reboots have removed them.
 
 
 @pytest.mark.parametrize("name", ["rbd-unchanged", "export-unchanged"])
