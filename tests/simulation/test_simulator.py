@@ -119,8 +119,10 @@ def test_seeds_replay_exactly_on_any_number_of_threads():
 
 @pytest.mark.parametrize("mutant", sorted(SAFETY_MUTANTS))
 def test_deliberate_bug_violates_a_safety_promise(mutant):
+    # A mutant can also prevent progress, which ends a seed before it violates a promise.
     result = run_simulator(
-        "--mutant", mutant, "--hosts", 3, "--count", 20000, "--jobs", 4, "--max-failures", 4
+        "--mutant", mutant, "--hosts", 3, "--count", 20000, "--jobs", 4, "--max-failures",
+        12 if mutant == "watchdog_cancels_reset_on_kill" else 4
     )
     assert result.returncode == 1
     assert re.search(r"hosts: (P[1245]:|P3: host \d+ is overcommitted)", result.stdout)
