@@ -25,7 +25,7 @@ void define_run_options(CLI::App& command, LibvirtDriverOptions& options) {
   command.allow_extras();  // During an upgrade, the daemon of 0.6.0 can start this program.
   command.add_option("--storage-address", options.owner.storage_addresses);
   command.add_option("--opened-export", options.owner.opened_exports);
-  command.add_option("--contested-export", options.owner.contested_exports);
+  command.add_option("--conflicting-export", options.owner.conflicting_exports);
   command.add_flag("--storage-enforces-epochs", options.storage_enforces_epochs);
   command.add_flag("--adopt", options.is_adoption);
   command.add_option("--standby", options.standby_uri);

@@ -30,7 +30,7 @@ struct InstanceCommand {
   std::uint32_t migration_bandwidth_mib_s = 0;  // 0 is unlimited.
   // kRun; see block_service_disks.h.
   std::vector<std::string> opened_exports;
-  std::vector<std::string> contested_exports;
+  std::vector<std::string> conflicting_exports;
   InstanceAttributes attributes;  // For the driver.
   // For the event log: the agent has sent this goal before, or the watchdog has the instance.
   bool is_repeated = false;

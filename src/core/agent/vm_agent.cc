@@ -49,7 +49,7 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .target_epoch = desired.migration_epoch,
           .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
           .opened_exports = list_opened_exports(state, vm),
-          .contested_exports = list_foreign_exports(state, vm)};
+          .conflicting_exports = list_foreign_exports(state, vm)};
 }
 
 std::string describe_timeout(bool is_end_requested) {

@@ -63,8 +63,8 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
   for (const std::string& name : command.opened_exports) {
     launch.arguments.push_back("--opened-export=" + name);
   }
-  for (const std::string& name : command.contested_exports) {
-    launch.arguments.push_back("--contested-export=" + name);
+  for (const std::string& name : command.conflicting_exports) {
+    launch.arguments.push_back("--conflicting-export=" + name);
   }
   if (spec.storage_enforces_epochs()) {
     launch.arguments.emplace_back("--storage-enforces-epochs");

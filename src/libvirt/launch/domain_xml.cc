@@ -48,7 +48,7 @@ Status assign_export(pugi::xml_node disk, const std::string& vm_name, const Doma
                      bool is_read_only) {
   const pugi::xml_node source = disk.child("source");
   const std::string disk_name = get_nbd_disk_name(disk, vm_name);
-  if (!is_read_only && std::ranges::count(owner.contested_exports, disk_name) != 0) {
+  if (!is_read_only && std::ranges::count(owner.conflicting_exports, disk_name) != 0) {
     return make_disk_error(
         disk, fmt::format("another VM has the block service disk {}; rename one of the exports",
                           disk_name));
@@ -128,9 +128,10 @@ Status prepare_disk(pugi::xml_node disk, const DefinitionContext& context,
   // would fence each VM with a lower epoch.
   for (const pugi::xml_node image : list_backing_images(disk)) {
     if (is_block_service_disk(image, false)) {
-      const bool is_read_only =
-          !is_writable(disk) || get_export_name(image).value_or(nbd::ExportName()).is_read_only ||
-          std::ranges::count(owner.contested_exports, get_nbd_disk_name(image, context.name)) != 0;
+      const bool is_read_only = !is_writable(disk) ||
+                                get_export_name(image).value_or(nbd::ExportName()).is_read_only ||
+                                std::ranges::count(owner.conflicting_exports,
+                                                   get_nbd_disk_name(image, context.name)) != 0;
       QFENCE_RETURN_IF_ERROR(assign_export(image, context.name, owner, is_read_only));
     }
   }

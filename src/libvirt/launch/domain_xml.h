@@ -28,8 +28,8 @@ struct DomainOwner {
   std::vector<std::string> storage_addresses;  // The block service's shards, as seen from `host`.
   // Finds a disk in storage_addresses. If it is empty, nbd::choose_shard() applies.
   std::function<Result<DiskLocation>(const std::string& disk)> locate_shard;
-  std::vector<std::string> opened_exports;     // The disks that a shard must not create.
-  std::vector<std::string> contested_exports;  // The disks of other VMs.
+  std::vector<std::string> opened_exports;       // The disks that a shard must not create.
+  std::vector<std::string> conflicting_exports;  // The disks of other VMs.
 };
 
 // Returns the result of check_definition() with the VM's name, the managed marker, the owner in

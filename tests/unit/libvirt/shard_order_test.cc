@@ -33,7 +33,7 @@ TEST(ShardOrderTest, ContestedExportIsRefusedOnlyOnAShard) {
   const DomainOwner owner{.host = "a",
                           .epoch = Epoch(1),
                           .storage_addresses = {"10.0.0.1:1"},
-                          .contested_exports = {"data"}};
+                          .conflicting_exports = {"data"}};
   EXPECT_FALSE(prepare_export("<host name='10.0.0.1' port='1'/>", owner));
   EXPECT_TRUE(prepare_export("<host name='10.0.0.2' port='1'/>", owner));
 }
@@ -46,7 +46,7 @@ TEST(ShardOrderTest, SharedTemplateIsOpenedWithoutOwnership) {
       {.host = "a",
        .epoch = Epoch(1),
        .storage_addresses = {"10.0.0.1:1"},
-       .contested_exports = {"base"}});
+       .conflicting_exports = {"base"}});
   EXPECT_THAT(xml.value(), testing::HasSubstr("base/epoch=1/host=a/readonly=1"));
   EXPECT_THAT(xml.value(), testing::HasSubstr("db/epoch=1/host=a\""));
 }

@@ -169,7 +169,7 @@ TEST_F(BlockServiceDisksTest, StoredVmsThatShareAnExportHaveAProblem) {
   const auto upgraded = ClusterState::decode_snapshot(ClusterState(data).encode_snapshot());
   const Vm* vm = upgraded.value().find_vm("web");
   EXPECT_THAT(list_vms_with_problem(*upgraded), testing::ElementsAre(vm));
-  EXPECT_THAT(list_contested_exports(*upgraded, *vm), testing::ElementsAre("data"));
+  EXPECT_THAT(list_conflicting_exports(*upgraded, *vm), testing::ElementsAre("data"));
 }
 
 }  // namespace

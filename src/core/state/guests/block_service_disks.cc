@@ -46,7 +46,7 @@ std::vector<std::string> list_opened_exports(const ClusterState& state, const Vm
   return names;
 }
 
-std::vector<std::string> list_contested_exports(const ClusterState& state, const Vm& vm) {
+std::vector<std::string> list_conflicting_exports(const ClusterState& state, const Vm& vm) {
   std::vector<std::string> names = state.get_data().definition_index.get_server_exports(vm.id);
   std::erase_if(names, [&](const std::string& name) {
     return !has_foreign_claim(state, vm, std::string(kExportPrefix) + name);
@@ -55,7 +55,7 @@ std::vector<std::string> list_contested_exports(const ClusterState& state, const
 }
 
 std::vector<std::string> list_foreign_exports(const ClusterState& state, const Vm& vm) {
-  std::vector<std::string> names = list_contested_exports(state, vm);
+  std::vector<std::string> names = list_conflicting_exports(state, vm);
   if (vm.spec->libvirt_xml().find("<backingStore") == std::string::npos) {
     return names;
   }

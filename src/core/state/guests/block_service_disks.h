@@ -25,7 +25,7 @@ std::vector<std::string> list_opened_exports(const ClusterState& state, const Vm
 
 // Those of the VM's DefinitionSummary::server_exports that have the name of another VM's disk. Only
 // releases up to 0.5.0 store one.
-std::vector<std::string> list_contested_exports(const ClusterState& state, const Vm& vm);
+std::vector<std::string> list_conflicting_exports(const ClusterState& state, const Vm& vm);
 // Those, and the backing images of the VM that another VM has too. A start must own none of them.
 std::vector<std::string> list_foreign_exports(const ClusterState& state, const Vm& vm);
 

@@ -155,7 +155,7 @@ std::string describe_problem(const ClusterState& state, const Vm& vm) {
       !conflict.empty()) {
     return conflict;
   }
-  if (const auto names = list_contested_exports(state, vm); !names.empty()) {
+  if (const auto names = list_conflicting_exports(state, vm); !names.empty()) {
     return fmt::format(
         "another VM has the block service disk {}, so this VM cannot start if its server is a "
         "shard; rename one of the exports",
