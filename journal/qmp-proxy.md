@@ -67,3 +67,34 @@ The key is QEMU's program, its CPU options, and this QEMU's own `feature-words` 
 | Proxy, later launches | **511 (397 to 654)** | 41 | 167 | 46 | **253** |
 
 A modern CPU model has about three times as many true properties as `qemu64`, so it will gain less. KVM was not available.
+
+## The idle cost
+
+One run of 40 s, 40 halted guests on files, on a follower among three hosts, at a load average of 186 on 32 cores, in percent of a core:
+supervisors 0.97, the daemon 0.53, its probes of libvirtd 1.27, the watchdog 0.09, and libvirtd 0.33. **All of qfence is 2.9, so the target of 2 is missed.**
+There was no run of the old follower at that load; [earlier](idle-supervisors.md), at a load of 60 to 130, its supervisors took 1.3 to 1.8 and libvirtd 1.1 to 1.6.
+The probes, which start `qfence-libvirt` about twice in 10 s, are now the largest part, and were not changed.
+
+## What was run, and what was not
+
+The system tests passed on libvirt 9.0 and 11.3. The host failures at each step ran on local files and on Ceph, not on NFS.
+One testbed run had NFS, AppArmor and systemd, and a daemon that granted every claim: a release and an adoption with their restarts, a hot-plug, a memory snapshot, which passes a descriptor, a pivot,
+and a failover after a snapshot. Its checker reported a lost write, because the block commit wrote records 84 to 91 again, within one request; the scenario now commits another disk, and was not run again. SELinux was not tried.
+
+## Wrong guesses
+
+- `blockdev-del` first continued after 10 s without a commit, so that no unplug would hang. But `blockcommit --delete` on a cut-off host could then remove an image that the stored chain named. It now waits.
+- We took `share-rw` for a string. libvirt 9 sends a boolean, so the second hot-plug of a shareable disk was refused. A tester found it.
+- Every snapshot counted as a hazard for a freeze, which ended the short lease on NFS for each one. Only the saving of memory does now.
+- The benchmark of idle guests exhausted the machine's `fs.aio-max-nr`, at 64 guests with `io='native'`, and other tests' launches failed meanwhile.
+
+## Snapshot and checkpoint metadata
+
+libvirt discards both with a transient domain, and refuses to migrate a domain that has a snapshot. The supervisor reads them through the API, and the VM's record stores them compressed.
+
+| option | result |
+|---|---|
+| Hand them over only in a migration | Rejected on paper: a restart or relocation would still break incremental backups. |
+| Store them in the XML's `<metadata>` | Rejected on paper: each snapshot embeds a whole domain, and every export and pending definition would change. |
+| Share libvirt's directories between hosts | Rejected on paper: libvirtd reads them only at its start, and deletes them with the domain. |
+| **A field that outlasts the instance** | Chosen. libvirt has no event for them, so they are read 0.2 s after each snapshot job or `transaction`, before a migration or shutdown, and every 30 s while there are any. |

@@ -39,6 +39,16 @@ def test_guest_survives_the_death_of_libvirtd_at_the_exit_of_its_source(guest):
     guest.wait_for_writes()
 
 
+def test_guest_survives_a_graceful_restart_of_libvirtd_at_the_start_of_its_target(guest):
+    lab = guest.lab
+    assert lab.send_request("POST", "/v1/vms/db/migrate", {"to": "r2-h1"}).is_ok
+    wait_until(lambda: len(find_pids(lab, "db")) == 2 or lab.get_vms()["db"]["host"] == "r2-h1")
+    os.kill(lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"]), signal.SIGTERM)
+    vm = wait_until(lambda: (vm := lab.get_vms()["db"])["state"] in ("running", "stopped") and vm)
+    assert vm["state"] == "running"
+    guest.wait_for_writes()
+
+
 @pytest.mark.parametrize("guest_state, command", [
     ("paused", "suspend db"),
     ("panicked", "qemu-monitor-command --hmp db 'o /b 0x505 1'"),

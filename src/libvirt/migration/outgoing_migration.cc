@@ -106,9 +106,9 @@ class MigrationSender : public SupervisorModule {
   }
 
  private:
+  bool has_migration_job() const { return domain_.get_status().async_job == "migration out"; }
   bool is_paused_by_migration() const {
-    const DomainStatus& status = domain_.get_status();
-    return status.async_job == "migration out" && status.state != "running";
+    return has_migration_job() && domain_.get_status().state != "running";
   }
 
   MonotonicTime begin_when_ready(MonotonicTime now) {
@@ -160,8 +160,7 @@ class MigrationSender : public SupervisorModule {
 
   // Returns whether it has. The job of a call that lost its connection outlives the call.
   bool unlock_disks() {
-    if (!domain_.is_migrating() || migration_.is_pending() ||
-        domain_.get_status().async_job == "migration out") {
+    if (!domain_.is_migrating() || migration_.is_pending() || has_migration_job()) {
       return false;
     }
     domain_.set_migrating(false);
@@ -177,7 +176,7 @@ class MigrationSender : public SupervisorModule {
     if (!result || std::exchange(is_cancelled_, false)) {
       return;
     }
-    if (result->error().code == ErrorCode::kUnknownOutcome && is_paused_by_migration()) {
+    if (result->error().code == ErrorCode::kUnknownOutcome && has_migration_job()) {
       outcome_deadline_ = read_monotonic_time() + kMigrationResultTimeout;
     } else {
       ControlChannel::send_line("send_failed " + result->error().message);
@@ -185,9 +184,10 @@ class MigrationSender : public SupervisorModule {
   }
 
   // A report of the failure kills the target, which may hold the only copy of the guest. So it
-  // waits until the next libvirtd has kept the source.
+  // waits until the next libvirtd has kept the source. One that exits gracefully closes its
+  // connections first, and may still complete the migration.
   MonotonicTime resolve_outcome(MonotonicTime now) {
-    if (outcome_deadline_ && (!is_paused_by_migration() || now >= *outcome_deadline_)) {
+    if (outcome_deadline_ && (!has_migration_job() || now >= *outcome_deadline_)) {
       outcome_deadline_.reset();
       ControlChannel::send_line("send_failed the connection to libvirtd broke");
     }
@@ -243,7 +243,7 @@ class MigrationSender : public SupervisorModule {
   MonotonicTime abort_unordered_migration(MonotonicTime now) {
     abort_.take_result();
     // The job of a call that lost its connection outlives the call.
-    const bool has_job = domain_.get_status().async_job == "migration out";
+    const bool has_job = has_migration_job();
     owns_job_ &= has_job || migration_.is_pending();
     const bool is_foreign = has_job && !owns_job_;
     // libvirt ends the job of a completed migration only after QEMU has exited.
