@@ -84,6 +84,8 @@ and a failover after a snapshot. Its checker reported a lost write, because the 
 ## Wrong guesses
 
 - `blockdev-del` first continued after 10 s without a commit, so that no unplug would hang. But `blockcommit --delete` on a cut-off host could then remove an image that the stored chain named. It now waits.
+- Withholding a snapshot's reply was wrong. If QEMU was killed meanwhile, libvirtd deleted the overlay that the cluster then stored, and the VM never started again. A tester found it; only pivots' replies wait now.
+- We trusted QEMU's pull job. Version 7.2 rewrites the header before it flushes the pulled clusters' tables, so a crash after the job lost the disk's data, also in 0.6.0. The proxy now flushes before it finalizes the job.
 - We took `share-rw` for a string. libvirt 9 sends a boolean, so the second hot-plug of a shareable disk was refused. A tester found it.
 - Every snapshot counted as a hazard for a freeze, which ended the short lease on NFS for each one. Only the saving of memory does now.
 - The benchmark of idle guests exhausted the machine's `fs.aio-max-nr`, at 64 guests with `io='native'`, and other tests' launches failed meanwhile.

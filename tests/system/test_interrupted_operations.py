@@ -190,15 +190,41 @@ def assert_no_guest_continues(guests):
 def test_guest_and_virsh_wait_for_the_commit_of_a_switch(start_lab, tap_directory, executor):
     lab = start_libvirt_lab(start_lab, lease_ms=45000)
     guests, futures = hold_switches(lab, tap_directory, executor, SWITCH_COMMANDS)
-    futures[-1].result()  # Only libvirt's status describes a hot-plugged disk.
+    snapshot, *pivots, hot_plug = futures
+    assert not snapshot.exception() and not hot_plug.exception()
     assert_no_guest_continues(guests)
-    assert not any(future.done() for future in futures[:-1])
+    assert not any(pivot.done() for pivot in pivots)  # Their caller may delete the old image.
     lab.inject("restart", hosts=["r1"])
     for guest, future in zip(guests, futures):
         future.result()
         guest.wait_for_writes()
         assert guest.has_stored_new_image() == (guest.name != "commit")
         assert run_virsh(lab, "r1-h1", "domstate", guest.name, "--reason") != ["paused"]
+
+
+def test_guest_restarts_if_it_is_killed_before_its_switch_is_committed(start_lab, tap_directory,
+                                                                       executor):
+    lab = start_libvirt_lab(start_lab, lease_ms=45000)
+    guests, futures = hold_switches(lab, tap_directory, executor, SWITCH_COMMANDS)
+    assert_no_guest_continues(guests)
+    for guest, future in zip(guests, futures):
+        os.kill(*find_pids(lab, guest.name), signal.SIGKILL)
+        future.exception()
+    lab.inject("restart", hosts=["r1"])
+    for guest in guests:
+        guest.wait_for_writes()
+        guest.assert_increasing_numbers()
+
+
+def test_guest_that_is_killed_after_a_pull_keeps_the_pulled_writes(start_lab, tap_directory):
+    lab = start_libvirt_lab(start_lab)
+    start_guests([guest := FileGuest(lab, "db", tap_directory)])
+    run_virsh(lab, "r1-h1", "suspend db")
+    guest.run_operation("snapshot")
+    run_virsh(lab, "r1-h1", "blockpull db vda --wait")
+    os.kill(*find_pids(lab, "db"), signal.SIGKILL)
+    guest.wait_for_writes()
+    guest.assert_increasing_numbers()
 
 
 def test_commit_does_not_end_a_pause_of_the_operator(start_lab, tap_directory, executor):

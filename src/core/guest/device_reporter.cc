@@ -19,6 +19,11 @@ std::optional<std::string> DeviceReporter::observe_domain(const std::string& liv
       live_xml.empty()
           ? std::nullopt
           : proxy.graph.apply_chains(live_xml, is_committing ? proxy.operation.plugged_index : 0);
+  // libvirtd deletes the overlay of a snapshot whose success it has not seen, as when QEMU is
+  // killed.
+  if (proxy.operation.is_snapshot && !proxy.has_new_client && xml != live_xml) {
+    xml.reset();
+  }
   is_described_ = xml.has_value();
   is_libvirt_outdated_ = xml != live_xml;
   if (xml) {
@@ -65,7 +70,7 @@ CommitVerdict DeviceReporter::get_verdict() const {
     return CommitVerdict::kCommitted;  // libvirt saves the chain only after it has closed the
                                        // image.
   }
-  return proxy_.has_lost_client ? CommitVerdict::kForgotten : CommitVerdict::kReveal;
+  return proxy_.has_new_client ? CommitVerdict::kForgotten : CommitVerdict::kReveal;
 }
 
 }  // namespace qfence

@@ -94,6 +94,7 @@ DiskOperation classify_command(const QmpValue& command, const BlockGraph& graph)
     for (const QmpValue& action : get_member(arguments, "actions")) {
       add_action(operation, get_text(action, "type"), get_member(action, "data"), graph);
     }
+    operation.is_snapshot = operation.kind == Kind::kSwitch;
   } else {
     add_action(operation, name, arguments, graph);
   }

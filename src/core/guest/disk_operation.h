@@ -21,6 +21,7 @@ struct DiskOperation {
   std::string job_id;                // Of a switch that is complete only when this job is.
   unsigned int plugged_index = 0;    // Of the top image of an added disk.
   bool is_shareable = false;         // Of that disk.
+  bool is_snapshot = false;          // It is libvirt's own, which is always a transaction.
 
   bool operator==(const DiskOperation&) const = default;
 };

@@ -4,9 +4,13 @@
 
 namespace qfence {
 
+void DiskOperationMachine::handle_connect() {
+  session_.handle_connect();
+  status_.has_new_client = status_.phase != Phase::kIdle;
+}
+
 void DiskOperationMachine::handle_disconnect() {
   session_.handle_disconnect();
-  status_.has_lost_client = status_.phase != Phase::kIdle;
   if (status_.phase == Phase::kClaiming) {
     finish_operation();
   }
@@ -66,6 +70,7 @@ MonotonicTime DiskOperationMachine::advance(MonotonicTime now) {
                             "the cluster has not stored the change of the VM's disks within {} s",
                             kDiskRequestTimeout / 1s));
   }
+  finalize_pulls();
   do {
     if (next_step_ != nullptr) {
       deadline_.reset();
@@ -119,6 +124,11 @@ void DiskOperationMachine::pass_command(const ClientCommand& command) {
   if (name == "stop" && status_.is_switching()) {
     keep_guest_paused();
   }
+  if (name == "block-stream" && is_enabled_ &&
+      get_member(get_member(command.message, "arguments"), "auto-finalize") == true) {
+    start_pull(command);
+    return;
+  }
   if (!name.starts_with("blockdev-") && name != "transaction") {
     session_.forward_command(command);
     return;
@@ -128,6 +138,32 @@ void DiskOperationMachine::pass_command(const ClientCommand& command) {
       record_success(message);
     }
   });
+}
+
+// QEMU 7.2 removes the backing file from an image's header before it has flushed the tables of the
+// pulled clusters, so a crash would lose them. The job therefore waits for a flush.
+void DiskOperationMachine::start_pull(ClientCommand command) {
+  QmpValue& arguments = command.message["arguments"];
+  arguments["auto-finalize"] = false;
+  command.line.text = format_message(command.message);
+  const std::string id = get_text(arguments, "job-id");
+  const bool is_new = status_.pull_jobs.emplace(id, get_text(arguments, "device")).second;
+  session_.forward_command(command, [this, id, is_new](const QmpValue& reply) {
+    if (is_new && !reply.contains("return")) {
+      status_.pull_jobs.erase(id);
+    }
+  });
+}
+
+void DiskOperationMachine::finalize_pulls() {
+  for (const std::string& id : std::exchange(pending_pulls_, {})) {
+    if (const auto job = status_.pull_jobs.find(id); job != status_.pull_jobs.end()) {
+      session_.execute_command("human-monitor-command",
+                               {{"command-line", fmt::format("qemu-io {} flush", job->second)}},
+                               {});
+      session_.execute_command("job-finalize", {{"id", id}}, {});
+    }
+  }
 }
 
 void DiskOperationMachine::record_success(const QmpValue& command) {
@@ -221,7 +257,7 @@ void DiskOperationMachine::finish_operation() {
   deadline_.reset();
   status_.phase = Phase::kIdle;
   status_.operation = {};
-  status_.has_lost_client = false;
+  status_.has_new_client = false;
 }
 
 void DiskOperationMachine::refuse_operation(const std::string& reason) {
@@ -248,6 +284,12 @@ void DiskOperationMachine::handle_event(const QmpValue& event, std::string text)
     status_.is_saving_memory = state != "completed" && state != "failed" && state != "cancelled";
   }
   const std::string job_status = name == "JOB_STATUS_CHANGE" ? get_text(data, "status") : "";
+  if (name == "BLOCK_JOB_PENDING") {
+    pending_pulls_.push_back(get_text(data, "id"));
+  }
+  if (job_status == "concluded") {
+    status_.pull_jobs.erase(get_text(data, "id"));
+  }
   if (job_status == "null") {
     status_.graph.remove_job(get_text(data, "id"));
   }

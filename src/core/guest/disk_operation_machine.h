@@ -24,8 +24,10 @@ struct DiskOperationStatus {
   std::uint64_t sequence = 0;  // Counts the operations.
   DiskOperation operation;
   BlockGraph graph;
-  bool has_connected = false;     // libvirtd reaches QEMU only through this machine.
-  bool has_lost_client = false;   // The libvirtd that began `operation` has exited.
+  bool has_connected = false;   // libvirtd reaches QEMU only through this machine.
+  bool has_new_client = false;  // Another libvirtd has replaced the one that began `operation`.
+  // By the id of a pull job that this machine must finalize: the node that it writes.
+  std::map<std::string, std::string> pull_jobs;
   bool is_saving_memory = false;  // For a snapshot or a migration.
   std::uint64_t io_error_count = 0;
   std::uint64_t transaction_count = 0;  // libvirt adds and deletes each checkpoint with one.
@@ -43,8 +45,8 @@ struct DiskOperationStatus {
 // Invariant: QEMU writes an image only after the cluster has assigned it to the VM, and the guest
 // executes only while each disk's top image is the committed one. A switch runs with the guest
 // paused, and its old and new images have the same content, so a failure at any step leaves every
-// acknowledged write in the committed image. libvirtd sees neither the pause nor, if the new image
-// can be described without it, the result before the commit.
+// acknowledged write in the committed image. libvirtd does not see the pause, and sees the result
+// of a pivot only after the commit.
 class DiskOperationMachine {
  public:
   DiskOperationMachine() = default;
@@ -53,7 +55,7 @@ class DiskOperationMachine {
   DiskOperationMachine(const DiskOperationMachine&) = delete;
   DiskOperationMachine& operator=(const DiskOperationMachine&) = delete;
 
-  void handle_connect() { session_.handle_connect(); }
+  void handle_connect();
   void handle_disconnect();
   void handle_client_line(QmpLine line) { session_.handle_client_line(std::move(line)); }
   void handle_qemu_line(std::string text);
@@ -89,6 +91,8 @@ class DiskOperationMachine {
 
   bool dispatch_command();
   void pass_command(const ClientCommand& command);
+  void start_pull(ClientCommand command);
+  void finalize_pulls();
   void record_success(const QmpValue& command);
   void begin_operation(DiskOperation operation);
   void pause_guest();
@@ -111,10 +115,11 @@ class DiskOperationMachine {
   // The next step of the operation, which a freeze delays.
   void (DiskOperationMachine::*next_step_)() = nullptr;
   std::optional<MonotonicTime> deadline_;
-  bool is_job_running_ = false;  // QEMU has not reported the end of operation.job_id.
-  bool has_reply_ = false;       // QEMU has answered command_.
-  bool is_stopping_ = false;     // The next STOP event is the result of this machine's `stop`.
-  bool is_resuming_ = false;     // The same for RESUME and `cont`.
+  std::vector<std::string> pending_pulls_;  // The ids of those pull_jobs that have copied all data.
+  bool is_job_running_ = false;             // QEMU has not reported the end of operation.job_id.
+  bool has_reply_ = false;                  // QEMU has answered command_.
+  bool is_stopping_ = false;  // The next STOP event is the result of this machine's `stop`.
+  bool is_resuming_ = false;  // The same for RESUME and `cont`.
   // Set while the client believes that a guest runs which this machine has paused.
   std::optional<std::string> hidden_stop_event_;
 };

@@ -37,9 +37,9 @@ class DomainReleaser : public SupervisorModule {
   MonotonicTime update(MonotonicTime now) override {
     ControlChannel& control = domain_.get_control();
     const SupervisorDirectives::ReleaseStep step = control.get_directives().release_step();
-    // Nobody would resume a guest that qfence has paused.
+    // Nobody would resume a guest that qfence has paused, or finalize its pull jobs.
     if (step == SupervisorDirectives::DETACH && !domain_.is_held() && !domain_.is_resume_due() &&
-        !domain_.is_resuming() &&
+        !domain_.is_resuming() && domain_.get_operation_status().pull_jobs.empty() &&
         domain_.get_operation_status().phase == DiskOperationStatus::Phase::kIdle) {
       return remove_proxy(now);
     }

@@ -96,6 +96,17 @@ TEST_F(DiskOperationMachineTest, PendingJobEndsItsSwitch) {
   EXPECT_EQ(classify_command({{"execute", "job-finalize"}}, {}).kind, Kind::kSwitch);
 }
 
+TEST_F(DiskOperationMachineTest, FlushesAPullBeforeItChangesTheHeaderButNotWhileFrozen) {
+  send_command(R"({"execute":"block-stream",
+                   "arguments":{"job-id":"job","device":"top","auto-finalize":true}})");
+  machine_.set_frozen(true);
+  send_qemu_lines({kSuccess, R"({"event":"BLOCK_JOB_PENDING","data":{"id":"job"}})"});
+  EXPECT_THAT(commands_, ElementsAre("block-stream"));
+  machine_.set_frozen(false);
+  advance_machine();
+  EXPECT_THAT(commands_, ElementsAre("block-stream", "human-monitor-command", "job-finalize"));
+}
+
 TEST_F(DiskOperationMachineTest, RefusesSwitchOfASuspendedGuest) {
   send_command(kPivot);
   machine_.handle_claim(1, {});

@@ -173,7 +173,7 @@ bool TranscriptRun::execute_qemu_command() {
     value = statistics_;
   } else if (command.contains("id")) {
     answer_recorded_command(*std::ranges::find_if(transcript_.steps, [&](const QmpValue& step) {
-      return get_member(step, "command") == command;
+      return get_member(get_member(step, "command"), "id") == command["id"];
     }));
     return true;
   }
@@ -272,6 +272,10 @@ bool TranscriptRun::commit_request() {
   }
   committed_xml_ = follow_devices(committed_xml_, committed_xml_, reporter_.get_devices());
   committed_top_images_ = list_images(committed_xml_, false);
+  expect_condition(has_libvirt_given_up_ ||
+                       transcript_.operation.find("snapshot-") == std::string::npos ||
+                       committed_top_images_ == list_images(live_xml_, false),
+                   "libvirtd could still delete the committed overlay");
   expect_condition(
       remove_unready_mirrors(committed_xml_, Epoch(2)).find("<mirror") == std::string::npos,
       "a start would need an operator");
