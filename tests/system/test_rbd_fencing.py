@@ -3,6 +3,7 @@
 import itertools
 import re
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -116,7 +117,8 @@ def test_guest_that_ran_before_the_declaration_is_fenced_too(start_lab, ceph, na
     wait_for_successor(ceph, name)
 
 
-def test_disk_that_is_attached_again_is_not_written_before_it_is_reported(start_lab, ceph, name):
+def detach_disk_during_outage(start_lab, ceph, name, crashed_hosts):
+    """Returns the lab, and the XML of the disk that the guest on r1-h1 has lost."""
     lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
     declare_datastore(lab, ceph)
     # A SCSI disk is unplugged without the guest's cooperation.
@@ -126,13 +128,27 @@ def test_disk_that_is_attached_again_is_not_written_before_it_is_reported(start_
     wait_for_state(lab, name, "running")
     wait_until(lambda: ceph.read_counter(name) > 0)
     assert lab.run_cli("cluster", "disarm", "--wait").returncode == 0
-    lab.inject("crash", hosts=["r2-h1", "r3-h1"], target="daemon")
+    lab.inject("crash", hosts=crashed_hosts, target="daemon")
     run_virsh(lab, "r1-h1", "detach-disk", name, "sda")
     wait_until(lambda: "sda" not in run_virsh(lab, "r1-h1", "domblklist", name))
+    return lab, re.search(r"(?s)<disk.*</disk>", xml)[0]
+
+
+def test_hot_plug_without_the_daemon_leaves_no_client_that_a_fence_misses(start_lab, ceph, name):
+    lab, disk_xml = detach_disk_during_outage(start_lab, ceph, name, ["r1-h1"])
+    counter = ceph.read_counter(name)
+    with pytest.raises(subprocess.CalledProcessError):
+        run_virsh(lab, "r1-h1", "attach-device", name, "/dev/stdin", xml=disk_xml)
+    assert not ceph.list_clients(name) and ceph.read_counter(name) == counter
+    lab.inject("restart", hosts=["r1-h1"])
+
+
+def test_disk_that_is_attached_again_is_not_written_before_it_is_reported(start_lab, ceph, name):
+    lab, disk_xml = detach_disk_during_outage(start_lab, ceph, name, ["r2-h1", "r3-h1"])
     counter = ceph.read_counter(name)
     with ThreadPoolExecutor() as executor:
         hot_plug = executor.submit(run_virsh, lab, "r1-h1", "attach-device", name, "/dev/stdin",
-                                   xml=re.search(r"(?s)<disk.*</disk>", xml)[0])
+                                   xml=disk_xml)
         new_clients = wait_until(lambda: set(ceph.list_clients(name)))
         assert not hot_plug.done() and ceph.read_counter(name) == counter
         lab.inject("restart", hosts=["all"])

@@ -1,7 +1,6 @@
 """Open bugs of the block service, of claims and of Ceph fences."""
 
 import json
-import re
 import select
 import signal
 import socket
@@ -124,28 +123,6 @@ def test_ceph_fence_blocklists_only_the_guest(start_unchecked_lab, ceph):
         lab.inject("crash", hosts=[host])
         wait_until(ceph.get_blocklist)
         check_promise(not poll_condition(lambda: other_client in ceph.get_blocklist(), 5))
-
-
-@mark_slow
-@mark_known_issue("a Ceph fence misses a disk that was attached again while qfenced was down")
-def test_ceph_fence_covers_a_disk_that_is_attached_again(start_unchecked_lab, ceph):
-    lab = start_unchecked_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
-    declare_datastore(lab, ceph)
-    # A SCSI disk is unplugged without the guest's cooperation.
-    xml = ceph.create_guest("db").replace("dev='vda' bus='virtio'", "dev='sda' bus='scsi'").replace(
-        "</devices>", "<controller type='scsi' model='virtio-scsi'/></devices>")
-    host = start_protected_guest(lab, xml)
-    assert lab.run_cli("cluster", "disarm", "--wait").returncode == 0
-    lab.inject("crash", hosts=[host], target="daemon")
-    run_virsh(lab, host, "detach-disk", "db", "sda")
-    wait_until(lambda: "sda" not in run_virsh(lab, host, "domblklist", "db"))
-    run_virsh(lab, host, "attach-device", "db", "/dev/stdin",
-              xml=re.search(r"(?s)<disk.*</disk>", xml)[0])
-    new_clients = wait_until(lambda: set(ceph.list_clients("db")))
-    lab.inject("crash", hosts=[host])
-    wait_until(lambda: lab.run_cli("host", "confirm-off", host).returncode == 0)
-    wait_until(ceph.get_blocklist)
-    check_promise(poll_condition(lambda: new_clients <= set(ceph.get_blocklist()), 2))
 
 
 @mark_slow
