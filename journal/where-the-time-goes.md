@@ -185,3 +185,58 @@ The short lease saves 33 s for each failure that outlasts the long lease, and lo
 share one machine's cores without the hosts becoming the bottleneck. Half the hosts and a quarter of the VMs answer that.
 
 **The fourth:** do the labels, the claims and the proxy lengthen a rack's recovery, and how do the launches compare with libvirt alone in the same run, with minimal and with realistic XML?
+
+## Method
+
+bench/ceph_rack as above, on one new set of 85 machines, with the storage filter waived. Times count from the beginning of the cut. The cut took 0.4 to 1.5 s to reach every machine,
+judged by the last old write, and that delay is in every figure. The first two runs of 0.7.0 have the proxy, the labels and boot admission; the third also has the later fixes of disks.
+libvirt alone launched 800 further guests on the survivors before each of them, and its limit divides the starts in proportion to each host's rate.
+
+## Every run, in order
+
+| XML, VMs | version | cut complete | revoked | starts issued | first write p50 | p99 | last | launches | libvirt alone | ratio | qfence's own rates | ratio |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Minimal, 3,200 | 0.7.0 | 1.5 | 12.4 | 13.6 | 17.2 | 20.1 | 20.5 | 6.9 | 8.7 | 0.79 | 6.0 | 1.15 |
+| | 0.6.0 | | | 46.1 | | | over 82 | | | | | |
+| | 0.7.0 | 1.3 | 12.4 | 13.6 | 16.8 | 19.6 | 19.7 | 6.2 | 8.6 | 0.72 | 5.4 | 1.15 |
+| | 0.6.0 | 0.5 | 40.9 | 46.0 | 52.1 | 73.0 | 78.6 | 33.7 | | | 9.7 | 3.5 |
+| Realistic, 1,600 | 0.7.0 | 0.6 | 11.3 | 12.3 | 15.3 | 16.9 | 17.3 | 5.0 | 4.6 | 1.08 | 3.8 | 1.32 |
+| | 0.6.0 | 0.4 | | 45.2 | 49.6 | 65.6 | 67.2 | 22.0 | | | 4.9 | 4.5 |
+| Minimal, 3,200 | 0.6.0 | 0.4 | 40.3 | 45.5 | 52.9 | 68.7 | 69.9 | 24.4 | | | 10.2 | 2.4 |
+| | 0.7.0 | 0.4 | 11.4 | 12.9 | 16.4 | 19.0 | 19.9 | 7.5 | 7.5 | 1.00 | 5.9 | 1.27 |
+
+The record of the writes in the first run of 0.6.0 was lost, because our script compressed it too early; by its events, 17 VMs were still not running after 82 s.
+No other run had a second writer, a write after a deadline or a restart of another VM, and no survivor paused. Realistic XML ran with half the VMs, to fit the hosts' 8 GiB.
+
+**The last VM writes after 19.7 to 20.5 s, against a limit of 16.8 to 17.4 s** (10 s of tolerated silence, 1.4 s for the fence, and the launches at qfence's own rates): 1.15 to 1.18 times the limit.
+With libvirt alone as the launches' limit, it is 0.99 to 1.05 times. **In two of three runs the starts came after 13.6 s,** which misses 13 s; from the completed cut they took 12.1 to 12.5 s.
+
+libvirt alone is no longer a floor: the proxy answers its 400 queries of the CPU model. That is probably most of the gain from 11 to 6 s at qfence's own rates, since it halves a launch's CPU time on one machine
+([qmp-proxy.md](qmp-proxy.md)), and 0.6.0 still has 10 s on these machines. No run isolated it, or the cost of the labels. A cold start of 3,200 VMs, which commits each claim, took 44 to 45 s (0.6.0: 47 to 53 s), and 90 s once, just after the images were created.
+
+## The table
+
+The last run. Seconds after the fault, for the 60 survivors:
+
+| | half | 90% | last |
+|---|---|---|---|
+| Lost hosts revoked | 11.4 | 11.4 | 11.4 |
+| Their storage fenced | 12.8 | 12.9 | 12.9 |
+| First launch requested | 12.8 | 13.0 | 13.0 |
+| Last launch requested | 17.2 | 17.6 | 18.5 |
+| Last guest's first write | 18.6 | 19.0 | **19.9** |
+
+| share of a survivor's CPU time, % | QEMU | `qfence-libvirt` | other qfence | libvirtd | tunnel | withheld | idle | disk | sent, kB/s |
+|---|---|---|---|---|---|---|---|---|---|
+| Waiting for the lease and the fence | 26 | under 0.4 | 2.9 | under 0.4 | 2 | 2 | 62 | under 0.4 | 133 |
+| Its own launches | 57 | 5.0 | 10.2 | 3.4 | 4 | 4 | 6 | under 0.4 | 283 |
+
+- Up to the 90% mark, a host waits for 67% of the time, and computes for nearly all of the rest.
+- **The tail is 0.9 s** (0.2 and 0.4 s in the other runs). The last host lost 48% of its time to its hypervisor, and got only 2 starts; the one before it had 15.
+- Commands took 0.08 to 0.22 s at p50, and 0.6, 1.1 and 10.3 s at p99 (0.6.0: 8.6 and 11.5 s).
+
+## What stands between this and the limit
+
+- **The wait is again the largest phase.** The Ceph fence ended 0.1 to 0.7 s after the lease for most hosts in all three runs, because most blocklist commands wait for the monitors' second proposal.
+- **qfence is 15% of the launches,** or about 1 s. `qfenced` and `qfence-rbd` are two thirds of that, and have not been profiled during launches.
+- **The boots:** [boot-admission.md](boot-admission.md) has the storms on Ceph.

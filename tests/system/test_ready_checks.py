@@ -10,7 +10,7 @@ import pytest
 
 from dashboard import open_lab_dashboard
 from health_server import HealthServer
-from known_issue import mark_slow
+from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
 from libvirt_guests import add_vm, create_file_guest, wait_for_state
 from placement_helpers import make_vm_group
 from qfence_lab.fleet import make_small_fleet
@@ -258,3 +258,20 @@ def test_more_silent_agents_than_libvirtd_has_workers_delay_no_other_guest(start
     for agent in silent_agents:
         agent.is_answering = True
     wait_until(lambda: not lab.get_json("/v1/status")["unready_vms"])
+
+
+@mark_slow
+@mark_known_issue("nothing detects a qfence-ready that hangs")
+def test_vm_does_not_stay_ready_while_the_helper_hangs(start_lab, server):
+    lab = start_lab(make_small_fleet(3, vm_count=0))
+    server.statuses["/db"] = 200
+    add_stand_in(lab, "db", "--ready-check", f"http:{server.url}/db")
+    wait_for_readiness(lab, "db", "ready")
+    (pid,) = list_helper_pids(lab, "r1-h1")
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        server.statuses["/db"] = 503
+        check_promise(poll_condition(lambda: lab.get_vms()["db"]["readiness"] != "ready", 20))
+    finally:
+        if pid in list_helper_pids(lab, "r1-h1"):
+            os.kill(pid, signal.SIGKILL)
