@@ -69,6 +69,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Packing in a shortage](placement-packing.md)
 - [Spreading or best fit](placement-spreading.md)
 - [Making room, and rebalancing](rebalancing.md)
+- [Starts on slow hosts](slow-hosts.md)
 - [Placement after a restart of the whole cluster](cluster-restart.md)
 - [A start throttle that ends gradually](start-throttle.md)
 - [Boot admission](boot-admission.md)

@@ -104,6 +104,16 @@ The tail of priority 900 and the early VMs of priority 100 were mostly the bench
 that crossed the top priority's boundary in its first 600 commands, and 16 of them are among the 20 outliers. The load now sets another field. The median of 38 s is still about 1.4 times the limit,
 counted from the first start.
 
+The final controller, with that load corrected, on 80 hosts with 200 striped boots, 60 of them with priority 900. One run each:
+
+| admission | priority 900: p50, p90, last | 500: first, p50, last | 100: first, p50, last | read p99, ms |
+|---|---|---|---|---|
+| Off | 77.5, 82.2, 83.7 | 57.3, 78.3, 83.8 | 45.4, 77.3, 83.0 | 559 |
+| On | 35.3, 38.2, 46.2 | 42.5, 69.8, 79.2 | 64.9, 80.0, 81.5 | 78 |
+
+Counted from the first start, at about 13.5 s, the limits are 21 and 70 s. The last VM needs 0.97 times its limit, and the latency is a seventh. The top priority's p90 needs 1.17 times its limit,
+but **its last VM 1.55 times**; we did not examine why.
+
 ## What stands in the way
 
 - The first decision needs 1 s of samples, so a top priority whose limit is a few seconds misses 1.25.

@@ -237,6 +237,6 @@ The last run. Seconds after the fault, for the 60 survivors:
 
 ## What stands between this and the limit
 
-- **The wait is again the largest phase.** The Ceph fence ended 0.1 to 0.7 s after the lease for most hosts in all three runs, because most blocklist commands wait for the monitors' second proposal.
+- **The wait is again the largest phase.** The Ceph fence ended 0.1 to 0.8 s after the lease for most hosts in all three runs, probably because most blocklist commands wait for the monitors' second proposal.
 - **qfence is 15% of the launches,** or about 1 s. `qfenced` and `qfence-rbd` are two thirds of that, and have not been profiled during launches.
 - **The boots:** [boot-admission.md](boot-admission.md) has the storms on Ceph.
