@@ -1,6 +1,7 @@
 """Recoveries whose boots compete for rate-limited storage."""
 
 import json
+from itertools import pairwise
 
 from libvirt_guests import run_virsh
 from qfence_lab.boot_storm import read_boot_times
@@ -53,8 +54,17 @@ def test_top_priority_is_ready_first_also_after_leader_change_and_daemon_restart
     survivors = ["r2", "r3", "r4", "r5"]
     lab.inject("crash", hosts=survivors, target="daemon")
     lab.inject("restart", hosts=survivors)
-    wait_until(lambda: list_booted_stand_ins(lab) >= set(DATABASES))
-    assert list_throttled_vms(lab)
+    # A restarted daemon withdraws its reports, and the leader can briefly admit every boot.
+    # So the throttles must return before the databases have booted, or hold then.
+    samples = []
+
+    def sample_until_databases_boot():
+        have_booted = list_booted_stand_ins(lab) >= set(DATABASES)
+        samples.append(bool(list_throttled_vms(lab)))
+        return have_booted
+    wait_until(sample_until_databases_boot)
+    assert samples[-1] or (False, True) in pairwise(samples)
+    assert not list_booted_stand_ins(lab) & set(APPS)
     wait_until(lambda: list_booted_stand_ins(lab) >= set(APPS))
     wait_until(lambda: not list_throttled_vms(lab))
     assert set(stop_and_list_in_ready_order(lab)[:2]) == set(DATABASES)

@@ -163,7 +163,7 @@ def test_other_hosts_report_an_unreachable_migration_uri(start_lab):
     assert "r2-h1: no live migration from r" in lab.run_cli("vm", "check", "vm-1").stdout
     assert any(obstacle in warning for warning in lab.get_json("/v1/status")["warnings"])
     with open_lab_dashboard(lab, "r1-h1") as page:
-        for button in ("Readiness", "Migrate"):
+        for button in ("Eligible hosts", "Migrate"):
             page.click_button("#dashboard", button)
             page.wait_for_text("#dialog .banner.warning", obstacle)
             page.click_button("#dialog", "Close")
