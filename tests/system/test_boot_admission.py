@@ -65,6 +65,7 @@ def test_top_priority_is_ready_first_also_after_leader_change_and_daemon_restart
     wait_until(sample_until_databases_boot)
     assert samples[-1] or (False, True) in pairwise(samples)
     assert not list_booted_stand_ins(lab) & set(APPS)
+    wait_until(lambda: list_throttled_vms(lab), description="a throttle after the databases' boots")
     wait_until(lambda: list_booted_stand_ins(lab) >= set(APPS))
     wait_until(lambda: not list_throttled_vms(lab))
     assert set(stop_and_list_in_ready_order(lab)[:2]) == set(DATABASES)
