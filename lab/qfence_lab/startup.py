@@ -117,14 +117,18 @@ async def _wait_for_lease_reports(cluster: Cluster) -> None:
         await _wait_before_retry(cluster, deadline_s, "not every host has reported its lease")
 
 
+def has_pending_short_leases(status: Table) -> bool:
+    groups = status.get("failover", {}).get("long_lease_hosts", [])
+    return any(group["cause"] in ("starting", "late_renewals") for group in groups)
+
+
 async def _wait_for_short_leases(cluster: Cluster) -> None:
     """A host begins its short lease a few seconds after its join, if it is eligible at all."""
     deadline_s = time.monotonic() + SHORT_LEASE_TIMEOUT_S
 
     def describe_pending_hosts(status: Table) -> str | None:
-        groups = status.get("failover", {}).get("long_lease_hosts", [])
-        is_pending = any(group["cause"] in ("starting", "late_renewals") for group in groups)
-        return "short leases are pending" if is_pending and time.monotonic() < deadline_s else None
+        is_pending = has_pending_short_leases(status) and time.monotonic() < deadline_s
+        return "short leases are pending" if is_pending else None
     await _wait_for_status(cluster, describe_pending_hosts)
 
 

@@ -1,15 +1,17 @@
 """Founds a scenario's cluster for several machines, and starts one machine's programs."""
 
+import itertools
 import json
 import subprocess
 import tarfile
 import tempfile
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ..errors import LabError
 from ..host import list_watchdog_arguments
-from ..limits import raise_soft_limits
+from ..limits import count_cores, raise_soft_limits
 from ..processes import get_program_path
 from ..scenario import HostSpec, Scenario
 from ..schema import Table
@@ -22,11 +24,14 @@ CLIENT_FILES = ("client.toml", "ca.pem", "admin.token")
 
 def write_archives(scenario: Scenario, host_ips: list[str], storage_ips: list[str],
                    output_directory: Path) -> None:
-    """Writes IP.tar.xz for each machine. The first storage machine is also witness and client."""
+    """Writes machine-INDEX.tar.xz for each address, counting from the first of `host_ips`.
+
+    The first storage machine is also witness and client.
+    """
     shards = [f"{storage_ips[index % len(storage_ips)]}:{FIRST_SHARD_PORT + index}"
               for index in range(scenario.shard_count)]
     shard_arguments = ["--directory", ".", "--mode", scenario.storage["mode"], "--disk-size-mib", 1,
-                       "--log-max-mib", 0,
+                       "--log-max-mib", 0, "--slots-in-audit-mode",
                        *(argument for ip in host_ips for argument in ("--allow", ip))]
     names_by_ip: dict[str, list[str]] = defaultdict(list)
     hosts = []
@@ -44,16 +49,23 @@ def write_archives(scenario: Scenario, host_ips: list[str], storage_ips: list[st
         if subprocess.call([get_program_path("qfence"), "cluster", "init", root / "cluster.toml",
                             "--output", root / "cluster"], stdout=subprocess.DEVNULL):
             raise LabError("qfence cluster init refused the scenario")
-        for ip in dict.fromkeys([*host_ips, *storage_ips]):
-            (root / "shards.json").write_text(json.dumps({
+
+        def write_archive(machine_index: int, ip: str) -> None:
+            (root / f"{ip}.json").write_text(json.dumps({
                 index: ["--listen", address, *shard_arguments]
                 for index, address in enumerate(shards) if address.startswith(f"{ip}:")}))
-            paths = ["shards.json", *(f"cluster/hosts/{host}" for host in names_by_ip[ip])]
+            paths = [f"cluster/hosts/{host}" for host in names_by_ip[ip]]
             if ip == storage_ips[0]:
                 paths += ["scenario.toml", *(f"cluster/{file}" for file in CLIENT_FILES)]
-            with tarfile.open(output_directory / f"{ip}.tar.xz", "w:xz") as archive:
+            with tarfile.TarFile.xzopen(output_directory / f"machine-{machine_index}.tar.xz", "w",
+                                        preset=2) as archive:
+                archive.add(root / f"{ip}.json", "shards.json")
                 for path in paths:
                     archive.add(root / path, path)
+
+        with ThreadPoolExecutor(count_cores()) as pool:
+            list(pool.map(write_archive, itertools.count(),
+                          dict.fromkeys([*host_ips, *storage_ips])))
 
 
 def start_programs(directory: Path) -> None:
@@ -79,5 +91,7 @@ def _describe_host(spec: HostSpec, ip: str, port: int, shards: list[str]) -> Tab
 
 def _start_detached(program: str, directory: Path, arguments: list[object]) -> None:
     with (directory / f"{program}.log").open("ab") as log:
-        subprocess.Popen([get_program_path(program), *map(str, arguments)], cwd=directory,
-                         stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        process = subprocess.Popen([get_program_path(program), *map(str, arguments)], cwd=directory,
+                                   stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                   start_new_session=True)
+    (directory / f"{program}.pid").write_text(f"{process.pid}\n")
