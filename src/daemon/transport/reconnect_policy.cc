@@ -22,7 +22,7 @@ bool ReconnectPolicy::handle_probe_reply(StreamState state, Duration round_trip,
   last_reply_time_ = now;
   if (last_attempt_time_ < now - kBackoffResetTimeout) {
     last_attempt_time_.reset();
-    backoff_factor_ = 1;
+    backoff_factor_ = unprobed_backoff_factor_ = 1;
   }
   if (state == StreamState::kAbsent) {
     return last_attempt_time_ <= now - backoff_factor_ * kRetryDelay;
@@ -30,7 +30,9 @@ bool ReconnectPolicy::handle_probe_reply(StreamState state, Duration round_trip,
   const Duration timeout = state == StreamState::kConnecting
                                ? backoff_factor_ * kHandshakeTimeout + 8 * round_trip
                                : backoff_factor_ * kStreamTimeout + 4 * round_trip;
-  if (now - *first_reply_time_ < timeout) {
+  // An attempt from before a partition's end would wait for the backoff of TCP's retransmissions.
+  const bool counts_from_attempt = state == StreamState::kConnecting && unprobed_attempt_time_;
+  if (now - (counts_from_attempt ? *unprobed_attempt_time_ : *first_reply_time_) < timeout) {
     return false;
   }
   // A link that drops only large packets still completes the handshake.
@@ -40,14 +42,18 @@ bool ReconnectPolicy::handle_probe_reply(StreamState state, Duration round_trip,
 
 bool ReconnectPolicy::is_unprobed_attempt_due(MonotonicTime now) const {
   return std::max(last_attempt_time_, last_reply_time_) <=
-         now - std::min(backoff_factor_ * kUnprobedRetryDelay, kMaxUnprobedRetryDelay);
+         now - std::min(std::max(backoff_factor_, unprobed_backoff_factor_) * kUnprobedRetryDelay,
+                        kMaxUnprobedRetryDelay);
 }
 
 std::size_t ReconnectPolicy::begin_attempt(std::size_t working_link, std::size_t link_count,
                                            MonotonicTime now) {
+  // An attempt that failed while the peer was silent is no evidence against the path.
   if (last_attempt_time_) {
-    backoff_factor_ = std::min(backoff_factor_ * 2, kMaxBackoffFactor);
+    int& factor = first_reply_time_ ? backoff_factor_ : unprobed_backoff_factor_;
+    factor = std::min(factor * 2, kMaxBackoffFactor);
   }
+  unprobed_attempt_time_ = first_reply_time_ ? std::nullopt : std::optional(now);
   last_attempt_time_ = now;
   discard_evidence();
   unconfirmed_link_ = (working_link + (unconfirmed_link_ == working_link ? 1 : 0)) % link_count;
@@ -57,6 +63,7 @@ std::size_t ReconnectPolicy::begin_attempt(std::size_t working_link, std::size_t
 
 void ReconnectPolicy::handle_established_stream() {
   discard_evidence();
+  unprobed_attempt_time_.reset();
   unconfirmed_link_.reset();
 }
 

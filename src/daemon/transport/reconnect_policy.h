@@ -30,9 +30,11 @@ class ReconnectPolicy {
   std::optional<MonotonicTime> first_reply_time_;
   std::optional<MonotonicTime> last_reply_time_;
   std::optional<MonotonicTime> last_attempt_time_;
+  std::optional<MonotonicTime> unprobed_attempt_time_;  // Of a pending attempt without a reply.
   std::optional<std::size_t> unconfirmed_link_;
   std::optional<std::size_t> last_attempt_link_;
   int backoff_factor_ = 1;
+  int unprobed_backoff_factor_ = 1;
 };
 
 }  // namespace qfence

@@ -53,5 +53,27 @@ TEST(ReconnectPolicyTest, RetriesSlowlyWithoutProbeReplies) {
   EXPECT_TRUE(policy.is_unprobed_attempt_due(kStartTime + 20s));
 }
 
+TEST(ReconnectPolicyTest, ReplacesAnAttemptFromDuringAPartitionAtTheFirstReply) {
+  ReconnectPolicy policy;
+  for (const Duration time : {0s, 3s, 9s, 21s}) {
+    ASSERT_TRUE(policy.is_unprobed_attempt_due(kStartTime + time));
+    policy.begin_attempt(0, 1, kStartTime + time);
+  }
+  EXPECT_TRUE(policy.handle_probe_reply(kConnecting, 1ms, kStartTime + 25s));
+}
+
+TEST(ReconnectPolicyTest, BacksOffWhileHandshakesStallAlthoughProbesAreAnswered) {
+  ReconnectPolicy policy;
+  policy.begin_attempt(0, 1, kStartTime);
+  std::vector<Duration> attempt_times;
+  for (Duration time = 1s; attempt_times.size() < 3; time += 1s) {
+    if (policy.handle_probe_reply(kConnecting, 0s, kStartTime + time)) {
+      policy.begin_attempt(0, 1, kStartTime + time);
+      attempt_times.push_back(time);
+    }
+  }
+  EXPECT_EQ(attempt_times, (std::vector<Duration>{2s, 7s, 16s}));
+}
+
 }  // namespace
 }  // namespace qfence
