@@ -186,7 +186,7 @@ class MeasuredCluster {
     }
     for (const TaskPointer& task : output.tasks) {
       const double cpu_ms = measure_cpu_ms([&] { task->run(); });
-      if (task->kind == TaskKind::kPlan) {
+      if (task->kind == TaskKind::kPlan || task->kind == TaskKind::kRecoveryPlan) {
         host.costs.plan_task_ms += cpu_ms;
         host.costs.longest_plan_ms = std::max(host.costs.longest_plan_ms, cpu_ms);
       } else {

@@ -76,9 +76,9 @@ class Daemon {
   std::unique_ptr<LeaseThread> lease_;
   KeyManager keys_;
   ThreadPool admission_worker_{"admission"};
-  std::array<ThreadPool, kTaskKindCount> task_workers_{ThreadPool{"entries"},
-                                                       ThreadPool{"snapshots"}, ThreadPool{"plans"},
-                                                       ThreadPool{"withdrawals"}};
+  std::array<ThreadPool, kTaskKindCount> task_workers_{
+      ThreadPool{"entries"}, ThreadPool{"snapshots"}, ThreadPool{"plans"},
+      ThreadPool{"recovery-plans"}, ThreadPool{"withdrawals"}};
   ThreadPool domain_list_worker_{"domain-list"};
   std::jthread webhook_sender_;
   std::jthread domain_guard_;

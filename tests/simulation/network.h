@@ -9,7 +9,7 @@
 
 namespace qfence {
 
-using HostSet = std::bitset<1024>;
+using HostSet = std::bitset<2048>;
 using LinkSet = std::bitset<4>;
 inline constexpr LinkSet kEveryLink = 0b1111;
 

@@ -5,10 +5,12 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <tuple>
 #include <utility>
 #include <vector>
 
+#include "base/os/clock.h"
 #include "base/time.h"
 
 namespace qfence {
@@ -72,14 +74,22 @@ class SimulatedThread {
     wakeup_time_ = TrueTime::max();
   }
 
+  // Returns the real CPU time of the tasks and steps since the previous call. The first call
+  // returns 0.
+  Duration take_cpu_time() { return std::exchange(cpu_time_, Duration()).value_or(Duration()); }
+
   // Runs `task` now, or in order after the pause.
   template <typename Function>
   void run_task(Function task) {
     if (is_paused()) {
       backlog_.emplace_back(std::move(task));
     } else if (is_alive_) {
+      const Duration start_cpu_time = cpu_time_ ? read_clock(CLOCK_THREAD_CPUTIME_ID) : 0s;
       task();
       step_();
+      if (cpu_time_) {
+        *cpu_time_ += read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
+      }
     }
   }
 
@@ -129,6 +139,7 @@ class SimulatedThread {
   int pause_count_ = 0;
   std::vector<Task> backlog_;
   TrueTime wakeup_time_ = TrueTime::max();
+  std::optional<Duration> cpu_time_;
 };
 
 // A host's monotonic clock, which restarts at each boot and drifts at a constant rate.

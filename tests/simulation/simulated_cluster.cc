@@ -21,9 +21,10 @@ cluster_pb::HostSpec make_host_spec(HostId id, std::size_t link_count) {
   spec.set_name(fmt::format("h{}", id));
   spec.set_rack(fmt::format("r{}", id.get_value() % 4));
   for (std::size_t link = 0; link < link_count; ++link) {
-    spec.add_addresses(fmt::format("127.0.{}.{}:7000", link, id));
+    spec.add_addresses(
+        fmt::format("127.{}.{}.{}:7000", id.get_value() / 256, link, id.get_value() % 256));
   }
-  spec.set_api_address(fmt::format("127.0.0.{}:7001", id));
+  spec.set_api_address(fmt::format("127.{}.0.{}:7001", id.get_value() / 256, id.get_value() % 256));
   spec.set_memory_mib(kSimulatedHostCapacity.memory_mib);
   spec.set_vcpus(kSimulatedHostCapacity.vcpus);
   return spec;

@@ -150,7 +150,9 @@ void SimulatedDaemon::run_node_step() {
     keyring_.update_members(node_->get_state());
     lease_engine_->set_applied_index(node_->get_state().get_revision());
     environment_.requests.record_commits(node_->get_raft(), checked_index_);
-    environment_.requests.record_state(host_, node_->get_state());
+    if (options_.is_state_compared) {
+      environment_.requests.record_state(host_, node_->get_state());
+    }
     environment_.short_leases.record_state(node_->get_state());
     environment_.images.record_state(node_->get_state());
     checked_index_ = node_->get_raft().get_commit_index();
@@ -204,7 +206,15 @@ void SimulatedDaemon::run_node_step() {
   node_thread_.request_wakeup(clock_.to_true_time(node_->get_next_wakeup()));
 }
 
+DaemonUsage SimulatedDaemon::take_usage() {
+  usage_.node_cpu_time = node_thread_.take_cpu_time();
+  usage_.lease_cpu_time = lease_thread_.take_cpu_time();
+  return std::exchange(usage_, {});
+}
+
 void SimulatedDaemon::send_message(PeerMessage message) {
+  ++usage_.message_count;
+  usage_.message_bytes += message.bytes.size();
   if (environment_.observe_message) {
     environment_.observe_message(host_, message);
   }
@@ -299,6 +309,7 @@ void SimulatedDaemon::run_lease_step() {
   }
   for (LeaseDatagram& datagram : output.datagrams) {
     const auto bytes = std::make_shared<const std::string>(std::move(datagram.bytes));
+    usage_.datagram_count += datagram.recipients.size();
     for (const HostId recipient : datagram.recipients) {
       if (SimulatedDaemon* peer = environment_.daemons.at(recipient.get_value())) {
         environment_.network.send_packet(

@@ -20,6 +20,15 @@ struct DaemonOptions {
   std::size_t max_step_work_bytes = kMaxStepWorkBytes;
   Duration min_task_time = 100us;  // Of a BackgroundTask.
   Duration max_task_time = 20ms;
+  bool is_state_compared = true;  // With that of the other hosts, which dominates a large cluster.
+};
+
+struct DaemonUsage {
+  Duration node_cpu_time{};  // Includes the background tasks.
+  Duration lease_cpu_time{};
+  std::size_t message_count = 0;  // Sent, like the next two.
+  std::size_t message_bytes = 0;
+  std::size_t datagram_count = 0;
 };
 
 // The production Node and LeaseEngine on two threads, and a state disk that loses unsynced writes.
@@ -49,6 +58,8 @@ class SimulatedDaemon {
   const Node* find_node() const { return node_ ? &*node_ : nullptr; }
   const LeaseReport& get_lease_report() const { return *lease_report_; }
   StoredState& get_disk() { return disk_; }
+  // Since the previous call. CPU time is measured from the first call on.
+  DaemonUsage take_usage();
 
  private:
   MonotonicTime get_now() const { return clock_.to_local_time(environment_.get_time()); }
@@ -83,6 +94,7 @@ class SimulatedDaemon {
   WatchdogStatus watchdog_status_;  // The last one; the next daemon first renews with it.
   TrueTime disk_stall_end_time_{};
   LogIndex checked_index_;
+  DaemonUsage usage_;
   bool has_storage_ = true;
   bool drops_proposals_ = false;
   bool is_outdated_ = false;

@@ -21,9 +21,12 @@ constexpr std::size_t kPlanWorkBytesPerStart = 256;
 }  // namespace
 
 void PlanScheduler::handle_fence() {
-  is_urgent_ = true;
-  if (result_.task && result_.find_value() == nullptr && fits_in_step()) {
-    result_ = {};  // The recovery need not wait for that task.
+  is_urgent_ = has_unplanned_fence_ = true;
+  // The plan of an earlier fence continues, or a series of fences would postpone every start.
+  if (result_.task && result_.find_value() == nullptr &&
+      (result_.task->kind != TaskKind::kRecoveryPlan || fits_in_step())) {
+    QFENCE_PROBE("plan_abandoned_for_fence");
+    result_ = {};
   }
 }
 
@@ -74,6 +77,8 @@ void PlanScheduler::start_plan(const LeaderTimes& times) {
   if (health_.awaits_service_link_reports()) {
     return;  // Until the next lease report.
   }
+  const TaskKind kind =
+      std::exchange(has_unplanned_fence_, false) ? TaskKind::kRecoveryPlan : TaskKind::kPlan;
   start_time_ = times.now;
   has_changed_vms_ = false;
   const ClusterState& state = log_.get_state();
@@ -99,8 +104,8 @@ void PlanScheduler::start_plan(const LeaderTimes& times) {
     }
   }
   hints_.avoids_search = false;
-  result_ = tasks_.start_task(TaskKind::kPlan, [state, health = health_.get_health(),
-                                                time_ms = times.cluster_time_ms, hints = hints_] {
+  result_ = tasks_.start_task(kind, [state, health = health_.get_health(),
+                                     time_ms = times.cluster_time_ms, hints = hints_] {
     return PendingPlan(state, health, compute_plan(state, health, time_ms, hints));
   });
 }

@@ -32,7 +32,7 @@ class PlanScheduler {
 
   // The state or the hosts' health has changed.
   void schedule_plan() { plan_time_ = std::min(plan_time_, earliest_plan_time_); }
-  // The next plan waits for no interval and no large request.
+  // The next plan waits for no interval, no large request, and no plan but that of another fence.
   void handle_fence();
   // Plans the move of the latest admission check, if there is one. Call it before any request.
   void append_checked_move(const LeaderTimes& times);
@@ -65,6 +65,7 @@ class PlanScheduler {
   MonotonicTime plan_time_;
   MonotonicTime earliest_plan_time_;
   bool is_urgent_ = false;
+  bool has_unplanned_fence_ = false;
   bool is_exclusive_ = false;  // Of result_, or else of the next plan.
   bool has_changed_vms_ = false;
 };

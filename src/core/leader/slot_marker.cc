@@ -26,6 +26,7 @@ bool is_markable(const ClusterState& state, const Host& host, const LeaderTimes&
 
 void SlotMarker::handle_report(const ClusterState& state, const LeaseReport& report,
                                const LeaderTimes& times) {
+  has_new_input_ = true;
   std::map<HostId, Candidate> previous = std::exchange(candidates_, {});
   for (const Host& host : state.get_hosts()) {
     const std::optional<Duration> delay = get_failover_delay(state, host);
@@ -49,6 +50,7 @@ void SlotMarker::handle_report(const ClusterState& state, const LeaseReport& rep
 }
 
 void SlotMarker::handle_reply(const node_pb::SlotReply& reply, MonotonicTime now) {
+  has_new_input_ = true;
   for (const SlotResult& result : requester_.handle_reply(reply, now)) {
     const auto entry = candidates_.find(HostId(result.slot.host()));
     if (entry != candidates_.end() &&
@@ -109,6 +111,10 @@ MonotonicTime SlotMarker::get_mark_time(const Candidate& candidate, MonotonicTim
 
 void SlotMarker::advance_candidates(const ClusterState& state, const LeaseReport& report,
                                     const LeaderTimes& times, CommandList& commands) {
+  // A pass visits every slot of every candidate, and a busy leader has thousands of steps a second.
+  if (!std::exchange(has_new_input_, false) && times.now < next_wakeup_) {
+    return;
+  }
   next_wakeup_ = MonotonicTime::max();
   std::erase_if(candidates_, [&](const auto& entry) {
     const Host* host = state.find_host(entry.first);

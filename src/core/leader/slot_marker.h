@@ -63,6 +63,7 @@ class SlotMarker {
   std::map<HostId, Candidate> candidates_;
   std::optional<MonotonicTime> batch_start_time_;  // Since when a mark waits for further hosts.
   MonotonicTime next_wakeup_ = MonotonicTime::max();
+  bool has_new_input_ = false;  // A report or a reply.
 };
 
 }  // namespace qfence

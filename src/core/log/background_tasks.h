@@ -16,8 +16,8 @@ namespace qfence {
 inline constexpr std::size_t kMaxStepWorkBytes = std::size_t{1} << 20;
 
 // A task must not wait behind one of another kind.
-enum class TaskKind { kEntry, kSnapshot, kPlan, kWithdrawal };
-inline constexpr std::size_t kTaskKindCount = 4;
+enum class TaskKind { kEntry, kSnapshot, kPlan, kRecoveryPlan, kWithdrawal };
+inline constexpr std::size_t kTaskKindCount = 5;
 
 struct BackgroundTask {
   TaskKind kind = TaskKind::kEntry;

@@ -14,6 +14,10 @@ namespace {
 
 using cluster_pb::Command;
 
+// A check takes 3 us or more for each VM. When a burst of requests begins, each host that receives
+// one starts a check before any commit reveals the load.
+constexpr std::size_t kMaxOptionalCheckVmCount = 10'000;
+
 Status validate_idempotency_key(const std::string& key) {
   if (sanitize_text(key, kMaxIdempotencyKeyBytes) != key) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -227,7 +231,8 @@ void ChangeSubmitter::commit_change(const ChangePointer& change) {
         !analyzer.check_capacity() ||
         ((is_frequent || change->request.command.has_change_vms()) &&
          analyzer.is_recovery_launching(*state)) ||
-        (is_check_optional && (is_under_load(context_, *state) || !analyzer.has_spare_time()));
+        (is_check_optional && (state->get_vms().size() > kMaxOptionalCheckVmCount ||
+                               is_under_load(context_, *state) || !analyzer.has_spare_time()));
     if (!change->receipt.is_check_skipped) {
       start_check(change);
     }

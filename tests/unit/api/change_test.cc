@@ -197,6 +197,24 @@ TEST(ApiAdmissionTest, CheckUnderLoadRunsIfPreferredAndIsOtherwiseReportedAsSkip
   }
 }
 
+TEST(ApiAdmissionTest, CheckOfALargeClusterRunsOnlyIfPreferred) {
+  ApiHarness api(kVmCountAtRackHeadroom);
+  cluster_pb::Command command;
+  for (int index = 0; index < 10'000; ++index) {
+    cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms();
+    spec.set_name(fmt::format("disabled-{}", index));
+    spec.set_memory_mib(1);
+    spec.set_vcpus(1);
+    spec.set_enabled(false);
+  }
+  api.backend.model.execute(command);
+  EXPECT_TRUE(
+      request_json(api, "POST /v1/vms/disabled-1/enable").contains("headroom_check_skipped"));
+  api.prefers_headroom_check = true;
+  EXPECT_FALSE(
+      request_json(api, "POST /v1/vms/disabled-2/enable").contains("headroom_check_skipped"));
+}
+
 TEST(ApiAdmissionTest, PreferredCheckOfAVmChangeIsSkippedWhileRecoveredVmsStart) {
   ApiHarness api(48);
   api.prefers_headroom_check = true;

@@ -32,6 +32,24 @@ TEST(BackgroundPlanTest, StartsOfASmallClusterAreAppendedInTheStepOfTheirFence) 
   EXPECT_EQ(next_entry.cluster_time_ms(), decode_entry(raft.get_entry(index)).cluster_time_ms());
 }
 
+// The requests keep a plan in progress at all times.
+TEST(BackgroundPlanTest, FenceWaitsForNoPlanThatPrecedesIt) {
+  RunningCluster cluster(make_slow_plans(3s));
+  const HostId leader = cluster.find_leader();
+  const HostId victim = cluster.find_follower();
+  const VmId vm = cluster.get_state().get_vm_ids(victim).front();
+  cluster.get_host(victim).cut_power();
+  for (std::uint32_t index = 0; index < 100; ++index) {
+    cluster_pb::Command command = make_addition("disabled", 1024, index);
+    command.mutable_apply_vms()->mutable_vms(0)->set_enabled(false);
+    cluster.submit_change(leader, command);
+    cluster.advance_time(200ms);
+  }
+  const Vm& recovered = *cluster.get_state().find_vm(vm);
+  ASSERT_EQ(recovered.state, VmState::kRunning);
+  EXPECT_LT(recovered.state_since_ms - cluster.get_host_record(victim).state_since_ms, 3500);
+}
+
 TEST(BackgroundPlanTest, RequestsCommitWhileAPlanIsComputed) {
   RunningCluster cluster(make_slow_plans(500ms));
   const HostId leader = cluster.find_leader();
