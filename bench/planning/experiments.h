@@ -26,6 +26,7 @@ struct ExperimentOptions {
 
 // Each prints a table.
 void measure_planning_time(const ExperimentOptions& options);
+void measure_planning_time_with_rules(const ExperimentOptions& options);
 void measure_route_time(const ExperimentOptions& options);
 void measure_rebalancing(const ExperimentOptions& options);
 // Returns whether the planner reached 99.5% of the bound in each priority class.

@@ -19,7 +19,8 @@ int main(int argument_count, char** arguments) try {
   app.add_subcommand("time", "Planning time (the default)");
   CLI::App* packing = app.add_subcommand("packing", "VMs placed, against an upper bound");
   CLI::App* routes = app.add_subcommand("routes", "CPU time of the API's read-only routes");
-  for (CLI::App* command : {packing, routes}) {
+  CLI::App* rules = app.add_subcommand("rules", "Planning time with rules for every VM");
+  for (CLI::App* command : {packing, routes, rules}) {
     command
         ->add_option("--full", options.utilization_percents,
                      "Utilizations after the loss, in percent")
@@ -53,6 +54,8 @@ int main(int argument_count, char** arguments) try {
   }
   if (rebalancing->parsed()) {
     qfence::measure_rebalancing(options);
+  } else if (rules->parsed()) {
+    qfence::measure_planning_time_with_rules(options);
   } else if (routes->parsed()) {
     qfence::measure_route_time(options);
   } else {

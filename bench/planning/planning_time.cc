@@ -100,6 +100,34 @@ void measure_recovery(TimingTable& table, ClusterModel& cluster) {
 
 }  // namespace
 
+void measure_planning_time_with_rules(const ExperimentOptions& options) {
+  TimingTable table;
+  for (const int percent : options.utilization_percents) {
+    for (int index = 0; index < options.fleet_count; ++index) {
+      Fleet fleet = options.make_fleet(index, percent / 100.0);
+      add_application_rules(fleet);
+      ClusterModel cluster = start_fleet(fleet);
+      const ClusterState& state = cluster.get_state();
+      const auto make_label = [&](const char* text) {
+        return fmt::format("{}%: {}", percent, text);
+      };
+      FailurePrediction prediction;
+      table.measure_step(make_label("headroom"), [&] { compute_headroom(state); });
+      table.measure_step(make_label("what-if for a quarter"),
+                         [&] { prediction = predict_failure(state, {}, {"r1"}).value(); });
+      cluster.fence_rack("r1");
+      measure_plan(table, make_label("plan the recovery"), cluster);
+      cluster.run_planner();
+      cluster.run_agents();
+      measure_plan(table, make_label("the next plan"), cluster);
+      table.measure_step(make_label("headroom then"), [&] { compute_headroom(state); });
+      fmt::print("{}%: {} VMs are queued after one plan, and {} in the what-if\n", percent,
+                 state.count_vms(VmState::kQueued), prediction.queued_vm_count);
+    }
+  }
+  table.print_rows();
+}
+
 void measure_planning_time(const ExperimentOptions& options) {
   fmt::print("{} hosts, {} VMs, 90% full after the loss unless stated, {} fleets\n",
              options.host_count, options.vm_count, options.fleet_count);
