@@ -281,7 +281,7 @@ const Vm* find_running_original(const ClusterState& state, const std::string& do
     for (const auto& [id, claim] : state.get_data().disk_claims.list_claims(image.identity)) {
       if (const Vm* vm = state.find_vm(id); image.role != ImageRole::kBacking &&
                                             image.excludes(claim) && is_running(vm) &&
-                                            collect_disk_images(*vm->spec).contains(claim)) {
+                                            vm->spec->get_summary()->claims.contains(claim)) {
         return vm;
       }
     }

@@ -385,7 +385,7 @@ class LocalFaultRun {
 
   void redefine_vm(const std::string& vm, const std::function<void(cluster_pb::VmSpec&)>& modify) {
     cluster_pb::Command command;
-    modify(*command.mutable_apply_vms()->add_vms() = get_vm(vm).get_latest_spec());
+    modify(*command.mutable_apply_vms()->add_vms() = get_vm(vm).get_latest_spec().make_message());
     execute_command(command);
   }
 

@@ -101,7 +101,7 @@ void Workload::submit_random_request() {
 // The state must refuse it if a snapshot has followed. ImageChecker finds the loss otherwise.
 void Workload::submit_earlier_definition(HostId via) {
   if (const Vm* vm = cluster_.get_state().find_vm(random_.draw_element(specs_).name())) {
-    exported_specs_.push_back(vm->get_latest_spec());
+    exported_specs_.push_back(vm->get_latest_spec().make_message());
   }
   if (!exported_specs_.empty() && random_.draw_percent(30)) {
     cluster_pb::Command command;

@@ -18,7 +18,7 @@ namespace {
 
 SupervisorDirectives make_directives(const ClusterState& state, const Host& host, const Vm& vm) {
   constexpr std::uint32_t kDefaultRestartIntervalMs = 600'000;
-  const cluster_pb::VmSpec& spec = *vm.spec;
+  const StoredSpec& spec = *vm.spec;
   const std::uint32_t interval_ms = spec.has_guest_restart_interval_ms()
                                         ? spec.guest_restart_interval_ms()
                                         : kDefaultRestartIntervalMs;
@@ -34,9 +34,8 @@ SupervisorDirectives make_directives(const ClusterState& state, const Host& host
   directives.set_has_lost_storage(has_lost_storage(state, vm, host));
   directives.set_guest_timeout_ms(spec.guest_timeout_ms());
   directives.set_min_uptime_ms(was_hung ? interval_ms : 0);
-  if (const std::string& latest_xml = vm.get_latest_spec().libvirt_xml();
-      latest_xml != spec.libvirt_xml()) {
-    directives.set_pending_images(compute_image_digest(latest_xml, vm.get_name()));
+  if (const StoredSpec& latest = vm.get_latest_spec(); !latest.has_equal_xml(spec)) {
+    directives.set_pending_images(compute_image_digest(latest.libvirt_xml(), vm.get_name()));
   }
   for (const cluster_pb::Image& image : state.get_data().disk_table.get_disks(vm.id).images()) {
     if (vm.state == VmState::kStarting && image.role() >= cluster_pb::Image::FORMER) {

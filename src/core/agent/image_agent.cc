@@ -163,8 +163,7 @@ class ImageAgent::Reconciliation {
                              state_.get_data().datastore_table.last_id};
     if (instance_.spec &&
         (!is_open_ || (!instance_.is_provisional && instance_.context == context &&
-                       (instance_.spec == vm_.spec ||
-                        instance_.spec->libvirt_xml() == vm_.spec->libvirt_xml())))) {
+                       instance_.spec->has_equal_xml(*vm_.spec)))) {
       return true;
     }
     if (instance_.label_deadline &&
@@ -178,7 +177,7 @@ class ImageAgent::Reconciliation {
         instance_.previous_top_sources.insert(facts.image().source());
       }
     }
-    std::vector<ImageQuery> queries = list_image_queries(*vm_.spec);
+    std::vector<ImageQuery> queries = list_image_queries(vm_.spec->make_message());
     if (!is_open_) {
       add_compared_sources(state_, vm_, queries);
     }

@@ -51,7 +51,7 @@ class ImageAgent {
   struct Instance {
     Epoch epoch;
     // What `images` were resolved for.
-    std::shared_ptr<const cluster_pb::VmSpec> spec;
+    SpecPointer spec;
     std::tuple<std::uint64_t, std::uint32_t, DatastoreId> context;
     bool is_provisional = false;  // They are resolved again once the guest runs.
     ImageResolution images;

@@ -15,7 +15,7 @@ constexpr Duration kHelperRestartInterval = 1s;
 constexpr int kMaxHelperFailureCount = 3;
 
 // A stand-in has no agent. Its check `agent` passes when it has booted.
-bool needs_helper(const cluster_pb::VmSpec& spec) {
+bool needs_helper(const StoredSpec& spec) {
   return !spec.ready_check().empty() && !(spec.libvirt_xml().empty() && has_agent_check(spec));
 }
 

@@ -35,6 +35,10 @@ Duration get_shutdown_timeout(const Vm& vm) {
                                                : timeout;
 }
 
+std::shared_ptr<const cluster_pb::VmSpec> copy_spec(const Vm& vm) {
+  return std::make_shared<const cluster_pb::VmSpec>(vm.spec->make_message());
+}
+
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
                              const DesiredInstance& desired) {
   const Host* peer = state.find_host(desired.migration_peer);
@@ -42,7 +46,7 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .epoch = desired.epoch,
           .incarnation = host.incarnation,
           .goal = desired.goal,
-          .spec = vm.spec,
+          .spec = copy_spec(vm),
           .is_adoption = desired.is_adoption,
           .migration_address = desired.migration_address,
           .target_host_name = peer != nullptr ? peer->get_name() : "",
@@ -171,7 +175,7 @@ class VmAgent::Reconciliation {
                                            .epoch = instance.epoch,
                                            .incarnation = host_.incarnation,
                                            .goal = InstanceGoal::kResume,
-                                           .spec = vm.spec,
+                                           .spec = copy_spec(vm),
                                            .is_withdrawal = true});
       instance.resend_time = now_ + kResendInterval;
       check_deadline(instance.resend_time);

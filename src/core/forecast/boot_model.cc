@@ -178,7 +178,7 @@ bool BootModel::is_storage_measured(std::int64_t storage_key, std::int64_t boot_
 }
 
 BootEstimate BootModel::estimate_boot(const Vm& vm) const {
-  const cluster_pb::VmSpec& spec = vm.get_latest_spec();
+  const StoredSpec& spec = vm.get_latest_spec();
   if (!has_readiness(spec)) {
     return {BootBasis::kUnchecked};
   }

@@ -117,6 +117,12 @@ void Controller::append_entries(const ClusterState& applied,
       log_.append_commands(std::move(reservations), times);
     }
   }
+  if (is_report_new && !requests_.is_preparing() && !planner_.is_planning() &&
+      !log_.get_state().get_data().definition_index.get_outdated_vms().empty()) {
+    CommandList refresh(1);
+    refresh.front().mutable_refresh_summaries();
+    log_.append_commands(std::move(refresh), times);
+  }
   planner_.append_checked_move(times);
   const bool was_exclusive = planner_.is_exclusive();
   if (!was_exclusive) {

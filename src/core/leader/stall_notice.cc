@@ -10,7 +10,7 @@ namespace qfence {
 namespace {
 
 // The work for a VM, in bytes of domain XML that take as long to parse.
-std::size_t estimate_work_bytes(const cluster_pb::VmSpec& spec) {
+std::size_t estimate_work_bytes(const auto& spec) {
   return kVmWorkBytes + spec.libvirt_xml().size();
 }
 

@@ -60,11 +60,15 @@ class ChangeTable {
   bool is_truncated_ = false;
 };
 
-Json get_vm_values(const ClusterState& state, const Vm* vm, bool includes_spec) {
+Json get_vm_values(const ClusterState& state, const Vm* vm, bool includes_fields,
+                   bool includes_xml) {
   if (vm == nullptr || vm->is_removed) {
     return {};
   }
-  Json values = includes_spec ? convert_to_json(vm->get_latest_spec()) : Json::object();
+  const StoredSpec& spec = vm->get_latest_spec();
+  Json values = !includes_fields ? Json::object()
+                : includes_xml   ? convert_to_json(spec.make_message())
+                                 : convert_to_json(spec.get_fields());
   values["enabled"] = vm->is_enabled;
   if (const Host* host = state.find_host(vm->get_final_host())) {
     values["host"] = host->get_name();
@@ -78,13 +82,15 @@ bool add_vm_changes(const ClusterState& state, const Vm* old_vm, const Vm* new_v
   const bool exists_in_both = old_vm != nullptr && new_vm != nullptr;
   const bool is_redefined =
       exists_in_both && &old_vm->get_latest_spec() != &new_vm->get_latest_spec();
-  Json old_values = get_vm_values(state, old_vm, is_redefined);
+  const bool has_new_xml =
+      is_redefined && !old_vm->get_latest_spec().has_equal_xml(new_vm->get_latest_spec());
+  Json old_values = get_vm_values(state, old_vm, is_redefined, has_new_xml);
   if (exists_in_both && !new_vm->is_enabled && !old_values.is_null()) {
     old_values.erase("host");  // Otherwise a bulk disable would need a row for each host.
   }
   const Vm* vm = old_vm != nullptr ? old_vm : new_vm;
   return vm == nullptr || table.add_object("vm", vm->get_name(), old_values,
-                                           get_vm_values(state, new_vm, is_redefined));
+                                           get_vm_values(state, new_vm, is_redefined, has_new_xml));
 }
 
 Json get_host_values(const Host* host) {
@@ -179,7 +185,10 @@ std::string AuditBaseline::encode_changes(const ClusterState& after,
     table.add_object("host", (old_host != nullptr ? old_host : new_host)->get_name(),
                      get_host_values(old_host), get_host_values(new_host));
   }
-  for (const VmId id : std::set(result.changed_vms.begin(), result.changed_vms.end())) {
+  std::vector<VmId> ids = result.changed_vms;
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  for (const VmId id : ids) {
     if (!add_vm_changes(after, before.find_vm(id), after.find_vm(id), table)) {
       break;
     }

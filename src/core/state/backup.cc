@@ -96,7 +96,7 @@ std::string encode_backup(const ClusterState& state,
   for (const Vm& vm : state.get_vms()) {
     highest_epoch = std::max(highest_epoch, vm.highest_epoch);
     if (!vm.is_removed) {
-      cluster_pb::VmSpec& spec = *backup.add_vms() = vm.get_latest_spec();
+      cluster_pb::VmSpec& spec = *backup.add_vms() = vm.get_latest_spec().make_message();
       spec.set_enabled(vm.is_enabled);
       record_inactive_vm(state, vm, backup);
       if (!state.has_feature_version(3)) {

@@ -148,6 +148,8 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.release_images());
     case Command::kConfirmDisks:
       return apply_command(transaction, command.confirm_disks());
+    case Command::kRefreshSummaries:
+      return apply_command(transaction, command.refresh_summaries());
     case Command::kChangeVms:  // apply_request() expands it.
     case Command::KIND_NOT_SET:
       break;
@@ -163,6 +165,9 @@ Status apply_vm_changes(Transaction& transaction, const Command& request) {
     if (request.change_vms().action() == cluster_pb::ChangeVms::REMOVE) {
       return remove_vms(transaction, *ids);
     }
+    if (request.change_vms().action() == cluster_pb::ChangeVms::SET) {
+      return edit_vms(transaction, request.change_vms(), *ids);
+    }
     const cluster_pb::MoveHints& hints = request.move_hints();
     int index = 0;
     for (Command& command :
@@ -172,10 +177,7 @@ Status apply_vm_changes(Transaction& transaction, const Command& request) {
       if (index < hints.suggested_hosts_size()) {
         command.mutable_move_hints()->set_suggested_host(hints.suggested_hosts(index++));
       }
-      QFENCE_RETURN_IF_ERROR(
-          command.has_apply_vms()
-              ? apply_command(transaction, std::move(*command.mutable_apply_vms()))
-              : dispatch_command(transaction, command));
+      QFENCE_RETURN_IF_ERROR(dispatch_command(transaction, command));
     }
     return {};
   });

@@ -104,7 +104,7 @@ bool is_operator_command(const Command& command) {
 
 bool is_evaluated_by_leader(const Command& command) {
   return is_operator_command(command) || command.has_report_guest() || command.has_claim_images() ||
-         command.has_release_images();
+         command.has_release_images() || command.has_refresh_summaries();
 }
 
 bool is_configuration_command(const Command& command) {

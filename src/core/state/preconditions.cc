@@ -62,8 +62,8 @@ Status check_entity_tags(const ClusterState& state, const cluster_pb::Command& c
 }  // namespace
 
 std::string compute_vm_tag(const Vm& vm) {
-  return fmt::format("\"vm{}-{:x}-{:d}\"", vm.id, compute_checksum(vm.get_latest_spec()),
-                     vm.is_enabled);
+  return fmt::format("\"vm{}-{:x}-{:d}\"", vm.id,
+                     compute_checksum(vm.get_latest_spec().make_message()), vm.is_enabled);
 }
 
 std::string compute_settings_tag(const ClusterState& state) {

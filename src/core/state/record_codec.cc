@@ -1,5 +1,6 @@
 #include "core/state/record_codec.h"
 
+#include "core/state/guests/summary_codec.h"
 #include "core/state/record_fields.h"
 #include "core/state/short_lease.h"
 #include "core/state/validation.h"
@@ -37,8 +38,6 @@ Status validate_stored_vm(const cluster_pb::StoredVm& stored) {
   return {};
 }
 
-using SpecPointer = std::shared_ptr<const cluster_pb::VmSpec>;
-
 SpecPointer find_base_spec(const Vm* previous, cluster_pb::SpecBase base) {
   if (previous == nullptr || base == cluster_pb::NO_SPEC_BASE) {
     return nullptr;
@@ -46,48 +45,77 @@ SpecPointer find_base_spec(const Vm* previous, cluster_pb::SpecBase base) {
   return base == cluster_pb::PREVIOUS_SPEC ? previous->spec : previous->pending_spec;
 }
 
-// Calls add_stored_spec() unless `previous` holds `spec` itself.
-cluster_pb::SpecBase encode_spec(const SpecPointer& spec, const Vm* previous,
-                                 const auto& add_stored_spec) {
-  constexpr std::array kBases{cluster_pb::PREVIOUS_SPEC, cluster_pb::PREVIOUS_PENDING_SPEC};
-  for (const cluster_pb::SpecBase base : kBases) {
-    if (find_base_spec(previous, base) == spec) {
-      return base;
-    }
-  }
-  cluster_pb::VmSpec& stored = *add_stored_spec() = *spec;
-  for (const cluster_pb::SpecBase base : kBases) {
+// Prefers the same object to an equal summary, and that to an equal XML.
+cluster_pb::SpecBase choose_spec_base(const StoredSpec& spec, const Vm* previous) {
+  cluster_pb::SpecBase best_base = cluster_pb::NO_SPEC_BASE;
+  int best_score = 0;
+  for (const auto base : {cluster_pb::PREVIOUS_SPEC, cluster_pb::PREVIOUS_PENDING_SPEC}) {
     if (const SpecPointer other = find_base_spec(previous, base);
-        other && other->libvirt_xml() == spec->libvirt_xml()) {
-      stored.clear_libvirt_xml();
-      return base;
+        other && other->has_equal_xml(spec)) {
+      const int score = other.get() == &spec ? 3 : 1 + int{other->has_equal_summary(spec)};
+      best_base = score > best_score ? base : best_base;
+      best_score = std::max(score, best_score);
     }
   }
-  return cluster_pb::NO_SPEC_BASE;
+  return best_base;
 }
 
-SpecPointer decode_spec(bool is_stored, const cluster_pb::VmSpec& stored, SpecPointer base) {
-  if (!is_stored) {
-    return base;
+void encode_spec(const Vm& vm, const Vm* previous, bool is_pending, bool stores_summaries,
+                 cluster_pb::StoredVm& stored) {
+  const SpecPointer& spec = is_pending ? vm.pending_spec : vm.spec;
+  const cluster_pb::SpecBase base_kind = choose_spec_base(*spec, previous);
+  is_pending ? stored.set_pending_spec_base(base_kind) : stored.set_spec_base(base_kind);
+  const SpecPointer base = find_base_spec(previous, base_kind);
+  if (base == spec) {
+    return;
   }
-  auto spec = std::make_shared<cluster_pb::VmSpec>(stored);
-  if (base && !base->libvirt_xml().empty()) {
-    spec->set_libvirt_xml(base->libvirt_xml());
+  cluster_pb::VmSpec& message =
+      is_pending ? *stored.mutable_pending_spec() : *stored.mutable_spec();
+  message = spec->get_fields();
+  if (spec->libvirt_xml().empty()) {
+    return;
   }
-  return spec;
+  if (!base) {
+    message.set_libvirt_xml(spec->libvirt_xml());
+  }
+  if (stores_summaries && !(base && base->has_equal_summary(*spec))) {
+    encode_summary(*spec->get_summary(),
+                   is_pending ? *stored.mutable_pending_summary() : *stored.mutable_summary());
+  }
 }
 
-Status decode_specs(const cluster_pb::StoredVm& stored, const Vm* previous, Vm& vm) {
-  vm.spec =
-      decode_spec(stored.has_spec(), stored.spec(), find_base_spec(previous, stored.spec_base()));
-  vm.pending_spec = decode_spec(stored.has_pending_spec(), stored.pending_spec(),
-                                find_base_spec(previous, stored.pending_spec_base()));
-  // With a pending definition, `spec` combines the fields of two definitions.
-  QFENCE_RETURN_IF_ERROR(validate_vm_fields(vm.spec ? *vm.spec : stored.spec()));
-  if (vm.pending_spec && vm.pending_spec->name() != vm.get_name()) {
+// Data from below feature version 3 has no summaries, so its XML is parsed.
+Status decode_spec(cluster_pb::StoredVm& stored, const Vm* previous, bool is_pending, Vm& vm) {
+  SpecPointer& spec = is_pending ? vm.pending_spec : vm.spec;
+  spec = find_base_spec(previous, is_pending ? stored.pending_spec_base() : stored.spec_base());
+  if (is_pending ? !stored.has_pending_spec() : spec && !stored.has_spec()) {
+    return {};
+  }
+  cluster_pb::VmSpec& message =
+      is_pending ? *stored.mutable_pending_spec() : *stored.mutable_spec();
+  QFENCE_RETURN_IF_ERROR(validate_vm_fields(message));
+  Result<SummaryPointer> summary;
+  if (is_pending ? stored.has_pending_summary() : stored.has_summary()) {
+    summary = decode_summary(is_pending ? stored.pending_summary() : stored.summary());
+    QFENCE_RETURN_IF_ERROR(summary);
+  }
+  spec = spec && message.libvirt_xml().empty()
+             ? spec->replace_fields(std::move(message), std::move(*summary))
+             : StoredSpec::create(std::move(message), {vm.spec.get()}, std::move(*summary));
+  return {};
+}
+
+Status decode_specs(cluster_pb::StoredVm& stored, const Vm* previous, Vm& vm) {
+  QFENCE_RETURN_IF_ERROR(decode_spec(stored, previous, false, vm));
+  QFENCE_RETURN_IF_ERROR(decode_spec(stored, previous, true, vm));
+  if (!vm.pending_spec) {
+    return {};
+  }
+  if (vm.pending_spec->name() != vm.get_name()) {
     return make_error(ErrorCode::kCorruptData, "VM {} has two names", vm.get_name());
   }
-  return vm.pending_spec ? validate_vm_spec(*vm.pending_spec) : Status();
+  // Not for `spec`, which then combines the fields of two definitions.
+  return validate_vm_kind(vm.pending_spec->get_fields(), !vm.pending_spec->libvirt_xml().empty());
 }
 
 QFENCE_DEFINE_FIELDS(VmTransition, cluster_pb::StoredTransition, revision, wall_time_ms, host,
@@ -159,7 +187,8 @@ Status decode_short_lease(const cluster_pb::StoredShortLease& stored, ShortLease
 
 }  // namespace
 
-void encode_record(const Vm& vm, const Vm* previous, cluster_pb::StoredVm& stored) {
+void encode_record(const Vm& vm, const Vm* previous, bool stores_summaries,
+                   cluster_pb::StoredVm& stored) {
   encode_fields(vm, stored);
   if (vm.guest_status->epoch() != 0) {
     *stored.mutable_guest_status() = *vm.guest_status;
@@ -176,10 +205,9 @@ void encode_record(const Vm& vm, const Vm* previous, cluster_pb::StoredVm& store
   stored.mutable_opened_exports()->Assign(vm.opened_exports->begin(), vm.opened_exports->end());
   stored.mutable_boot_durations_ms()->Assign(vm.boot_durations_ms->begin(),
                                              vm.boot_durations_ms->end());
-  stored.set_spec_base(encode_spec(vm.spec, previous, [&] { return stored.mutable_spec(); }));
+  encode_spec(vm, previous, false, stores_summaries, stored);
   if (vm.pending_spec) {
-    stored.set_pending_spec_base(
-        encode_spec(vm.pending_spec, previous, [&] { return stored.mutable_pending_spec(); }));
+    encode_spec(vm, previous, true, stores_summaries, stored);
   }
   const bool has_history = previous != nullptr && !previous->history.empty();
   for (const VmTransition& transition : vm.history) {
@@ -189,7 +217,7 @@ void encode_record(const Vm& vm, const Vm* previous, cluster_pb::StoredVm& store
   }
 }
 
-Result<Vm> decode_record(const cluster_pb::StoredVm& stored, const Vm* previous) {
+Result<Vm> decode_record(cluster_pb::StoredVm& stored, const Vm* previous) {
   QFENCE_RETURN_IF_ERROR(validate_stored_vm(stored));
   Vm vm;
   decode_fields(stored, vm);

@@ -47,15 +47,15 @@ Status restore_vms(const cluster_pb::Backup& backup, Transaction& transaction) {
     }
     const cluster_pb::Backup::InactiveVm* inactive = inactive_vms[original.name()];
     const bool is_enabled = !original.has_enabled() || original.enabled();
-    const auto spec = std::make_shared<cluster_pb::VmSpec>(fill_vm_defaults(original));
-    spec->clear_enabled();
-    spec->clear_initial_hosts();
-    transaction.update_vm(transaction.insert_vm(spec), [&](Vm& vm) {
+    cluster_pb::VmSpec spec = fill_vm_defaults(original);
+    spec.clear_enabled();
+    spec.clear_initial_hosts();
+    transaction.update_vm(transaction.insert_vm(StoredSpec::create(spec)), [&](Vm& vm) {
       const bool is_unadopted = inactive != nullptr && inactive->is_unadopted();
       vm.origin = is_unadopted ? InstanceOrigin::kAdoption : InstanceOrigin::kLaunch;
       if (inactive != nullptr) {
         restore_inactive_vm(*inactive, is_enabled, vm);
-      } else if (is_enabled && may_be_inactive(backup, *spec)) {
+      } else if (is_enabled && may_be_inactive(backup, spec)) {
         vm.is_enabled = true;
         set_cause(vm, VmCause::kHostFenced);
       } else if (is_enabled) {
@@ -294,9 +294,11 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
   data.epoch_floor = epoch_floor;
   data.metadata.get_mutable().restored_cluster_id = backup.cluster_id();
   data.metadata.get_mutable().restored_revision = backup.revision();
-  data.restore_wait_end_ms =
-      std::max(backup.longest_lease_ms(), merged.settings().lease_ms()) + kRestoreMarginMs +
-      (std::ranges::any_of(backup.vms(), needs_io_drain) ? merged.settings().io_drain_ms() : 0);
+  data.restore_wait_end_ms = std::max(backup.longest_lease_ms(), merged.settings().lease_ms()) +
+                             kRestoreMarginMs +
+                             (std::ranges::any_of(backup.vms(), needs_io_drain<cluster_pb::VmSpec>)
+                                  ? merged.settings().io_drain_ms()
+                                  : 0);
   ClusterState state(std::move(data));
   QFENCE_RETURN_IF_ERROR(
       apply_founding_command(state, make_inventory_command(backup, founding, report_warning)));

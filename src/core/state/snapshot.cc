@@ -20,14 +20,9 @@ namespace {
 
 using cluster_pb::Snapshot;
 
-struct DecodedVm {
-  Vm vm;
-  std::array<SummarizedSpec, 2> summaries;
-};
-
 struct DecodedSegment {
   std::string other_fields;  // All but the VMs.
-  std::vector<Result<DecodedVm>> vms;
+  std::vector<Result<Vm>> vms;
 };
 
 Status decode_scalars(const Snapshot& snapshot, StateData& data) {
@@ -96,12 +91,12 @@ Status remove_hosts(const Snapshot& snapshot, StateData& data) {
   return {};
 }
 
-Status insert_decoded_vm(DecodedVm decoded, StateData& data) {
-  Vm& vm = decoded.vm;
+Status insert_decoded_vm(Vm&& vm, StateData& data) {
   QFENCE_RETURN_IF_ERROR(
       validate_range("VM id", vm.id.get_value(), 1, data.last_vm_id.get_value()));
   const Vm* previous = data.vms.find(vm.id.get_value());
-  if (previous != data.find_vm(vm.get_name())) {
+  if (previous != nullptr ? previous->get_name() != vm.get_name()
+                          : data.vm_ids.find(vm.get_name()) != nullptr) {
     return make_error(ErrorCode::kCorruptData, "VM {} is stored twice", vm.get_name());
   }
   for (const HostId host : {vm.host, vm.target_host}) {
@@ -110,12 +105,7 @@ Status insert_decoded_vm(DecodedVm decoded, StateData& data) {
                         vm.get_name(), host);
     }
   }
-  if (previous != nullptr) {
-    unindex_vm(data, *previous);
-  }
-  index_vm(data, vm, decoded.summaries);
-  Vm& slot = data.vms.get_mutable(vm.id.get_value());
-  slot = std::move(vm);
+  store_vm_record(data, std::move(vm));
   return {};
 }
 
@@ -146,19 +136,12 @@ Status visit_fields(std::string_view bytes, const auto& visit) {
   return {};
 }
 
-Result<DecodedVm> decode_vm(std::string_view bytes, const StateData& earlier,
-                            cluster_pb::StoredVm& stored) {
+Result<Vm> decode_vm(std::string_view bytes, const StateData& earlier,
+                     cluster_pb::StoredVm& stored) {
   if (!parse_without_utf8_check(bytes, stored)) {
     return make_malformed_error(bytes);
   }
-  Result<Vm> vm = decode_record(stored, earlier.vms.find(stored.id()));
-  QFENCE_RETURN_IF_ERROR(vm);
-  DecodedVm decoded{std::move(*vm), {}};
-  decoded.summaries[0] = earlier.definition_index.summarize_spec(decoded.vm.id, decoded.vm.spec);
-  if (const auto& spec = decoded.vm.pending_spec) {
-    decoded.summaries[1] = earlier.definition_index.summarize_spec(decoded.vm.id, spec);
-  }
-  return decoded;
+  return decode_record(stored, earlier.vms.find(stored.id()));
 }
 
 Result<DecodedSegment> decode_segment(std::string_view bytes, const StateData& earlier) {
@@ -177,7 +160,7 @@ Result<DecodedSegment> decode_segment(std::string_view bytes, const StateData& e
 
 Status insert_decoded_vms(std::vector<Result<DecodedSegment>>& segments, StateData& data) {
   for (Result<DecodedSegment>& segment : segments) {
-    for (Result<DecodedVm>& decoded : std::exchange(segment->vms, {})) {
+    for (Result<Vm>& decoded : std::exchange(segment->vms, {})) {
       QFENCE_RETURN_IF_ERROR(decoded);
       QFENCE_RETURN_IF_ERROR(insert_decoded_vm(std::move(*decoded), data));
     }

@@ -97,7 +97,7 @@ void write_vms(const StateData& earlier, const StateData& data, SegmentWriter& w
       return;
     }
     stored.Clear();
-    encode_record(*vm, previous, stored);
+    encode_record(*vm, previous, data.metadata->feature_version >= 3, stored);
     writer.append_field(Snapshot::kVmsFieldNumber, stored);
   });
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -79,59 +80,79 @@ bool has_return_ended(VmState previous_state, HostId previous_host, const Vm& vm
          vm.cause != VmCause::kHostFenced;
 }
 
-}  // namespace
-
-void index_vm(StateData& data, const Vm& vm, std::span<const SummarizedSpec> summaries) {
-  data.vm_ids.get_mutable(vm.get_name()) = vm.id;
-  data.definition_index.index_vm(vm, summaries);
-  const VmDefinitions& definitions = data.definition_index.get_definitions(vm.id);
-  data.disk_claims.add_claims(vm.id, definitions.collect_claims());
-  data.datastore_table.index_vm(vm.id, definitions);
-  set_state_membership(data, vm.state, vm.id, true);
-  data.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
-  data.drained_vm_ids.set_membership(vm.id, vm.drained_from.is_set());
-  count_size(data, vm.get_size(), vm.is_enabled, 1);
-  add_reservations(data, vm);
-}
-
-void unindex_vm(StateData& data, const Vm& vm) {
-  data.vm_ids.erase(vm.get_name());
-  data.disk_claims.remove_claims(vm.id,
-                                 data.definition_index.get_definitions(vm.id).collect_claims());
-  set_state_membership(data, vm.state, vm.id, false);
-  data.misplaced_vm_ids.set_membership(vm.id, false);
-  data.drained_vm_ids.set_membership(vm.id, false);
-  count_size(data, vm.get_size(), vm.is_enabled, -1);
+// Everything that is indexed about a record, except its name and its definitions.
+void set_status_membership(StateData& data, const Vm& vm, bool is_member) {
+  set_state_membership(data, vm.state, vm.id, is_member);
+  data.misplaced_vm_ids.set_membership(vm.id, is_member && vm.is_misplaced);
+  data.drained_vm_ids.set_membership(vm.id, is_member && vm.drained_from.is_set());
+  count_size(data, vm.get_size(), vm.is_enabled, is_member ? 1 : -1);
   for (const HostId host : {vm.host, vm.target_host}) {
-    if (host.is_set()) {
+    if (host.is_set() && is_member) {
+      add_reservation(data, host, vm);
+    } else if (host.is_set()) {
       remove_reservation(data, host, vm.id, vm.get_reserved_size(host));
     }
   }
 }
 
+// What set_status_membership() reads.
+auto get_indexed_status(const Vm& vm) {
+  return std::tuple(vm.state, vm.is_misplaced, vm.drained_from.is_set(), vm.is_enabled, vm.host,
+                    vm.target_host, vm.get_size(), vm.get_reserved_size(vm.target_host));
+}
+
+bool has_equal_summaries(const Vm& vm, const SpecPointer& spec, const SpecPointer& pending_spec) {
+  return vm.spec->has_equal_summary(*spec) &&
+         vm.get_latest_spec().has_equal_summary(pending_spec ? *pending_spec : *spec);
+}
+
+void index_definitions(StateData& data, const Vm& vm) {
+  data.disk_claims.remove_claims(vm.id,
+                                 data.definition_index.get_definitions(vm.id).collect_claims());
+  data.definition_index.index_vm(vm);
+  const VmDefinitions& definitions = data.definition_index.get_definitions(vm.id);
+  data.disk_claims.add_claims(vm.id, definitions.collect_claims());
+  data.datastore_table.index_vm(vm.id, definitions);
+}
+
+}  // namespace
+
+void store_vm_record(StateData& data, Vm vm) {
+  const Vm* previous = data.vms.find(vm.id.get_value());
+  if (previous == nullptr) {
+    data.vm_ids.get_mutable(vm.get_name()) = vm.id;
+    set_status_membership(data, vm, true);
+  } else if (get_indexed_status(*previous) != get_indexed_status(vm)) {
+    set_status_membership(data, *previous, false);
+    set_status_membership(data, vm, true);
+  }
+  if (previous == nullptr || !has_equal_summaries(vm, previous->spec, previous->pending_spec)) {
+    index_definitions(data, vm);
+  }
+  const std::size_t index = vm.id.get_value();
+  data.vms.get_mutable(index) = std::move(vm);
+}
+
 void erase_vm(StateData& data, const Vm& vm) {
-  unindex_vm(data, vm);
+  data.vm_ids.erase(vm.get_name());
+  data.disk_claims.remove_claims(vm.id,
+                                 data.definition_index.get_definitions(vm.id).collect_claims());
+  set_status_membership(data, vm, false);
   data.datastore_table.erase_vm(vm.id);
   data.definition_index.erase_vm(vm.id);
   data.vms.erase(vm.id.get_value());
 }
 
-const DefinitionSummary& Transaction::summarize_spec(
-    VmId id, std::shared_ptr<const cluster_pb::VmSpec> spec) {
-  summarized_spec_ = data_.definition_index.summarize_spec(id, std::move(spec));
-  return *summarized_spec_.summary;
-}
-
-VmId Transaction::insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec) {
+VmId Transaction::insert_vm(SpecPointer spec) {
   data_.last_vm_id = data_.last_vm_id.get_next();
-  Vm& vm = data_.vms.get_mutable(data_.last_vm_id.get_value());
+  Vm vm;
   vm.id = data_.last_vm_id;
   vm.spec = std::move(spec);
   vm.origin = vm.spec->adopt_host().empty() ? InstanceOrigin::kLaunch : InstanceOrigin::kAdoption;
   vm.highest_epoch = data_.epoch_floor;
   vm.io_drain_end_ms = data_.io_drain_floor_ms;
-  index_vm(data_, vm, {&summarized_spec_, 1});
-  return vm.id;
+  store_vm_record(data_, std::move(vm));
+  return data_.last_vm_id;
 }
 
 Host& Transaction::get_mutable_host(HostId id) {
@@ -173,8 +194,10 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   ++vm.version;
   std::optional<VmDefinitions> previous_definitions;
   if (vm.spec != previous.spec || vm.pending_spec != previous.pending_spec) {
-    previous_definitions = data_.definition_index.get_definitions(vm.id);
-    data_.definition_index.index_vm(vm, {&summarized_spec_, 1});
+    if (!has_equal_summaries(vm, previous.spec, previous.pending_spec)) {
+      previous_definitions = data_.definition_index.get_definitions(vm.id);
+      data_.definition_index.index_vm(vm);
+    }
     // The reservation was checked for the previous definition.
     if (vm.state == VmState::kWaiting &&
         !find_exhausted_pool(state_, {&vm.id, 1}, *state_.find_host(vm.target_host)).empty()) {
@@ -198,9 +221,7 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
     const bool is_same_instance =
         vm.host.is_set() && vm.host == previous.host && vm.epoch == previous.epoch;
     // Only a report of the guest changes the XML of an instance.
-    const bool has_followed_guest = is_same_instance && previous_definitions &&
-                                    previous_definitions->current.summary.get() !=
-                                        &data_.definition_index.get_current_summary(vm.id);
+    const bool has_followed_guest = is_same_instance && !vm.spec->has_equal_summary(*previous.spec);
     update_disk_records(
         data_, vm,
         {.has_new_definition = is_new || previous_definitions,
@@ -275,10 +296,6 @@ void Transaction::update_disk_claims(const Assignment& previous,
                                      const VmDefinitions& previous_definitions, Vm& vm) {
   const VmDefinitions& definitions = data_.definition_index.get_definitions(vm.id);
   data_.datastore_table.index_vm(vm.id, definitions);
-  if (definitions.current.summary == previous_definitions.current.summary &&
-      definitions.latest.summary == previous_definitions.latest.summary) {
-    return;
-  }
   data_.disk_claims.remove_claims(vm.id, previous_definitions.collect_claims());
   data_.disk_claims.add_claims(vm.id, definitions.collect_claims());
   if (definitions.current.summary->collect_writable_disks() ==

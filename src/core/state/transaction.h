@@ -53,11 +53,8 @@ class Transaction {
     return status;
   }
 
-  // Returns the summary of `spec`, a new definition of VM `id` or, if that is unset, of a new VM.
-  // Storing `spec` before the next call needs no further parse.
-  const DefinitionSummary& summarize_spec(VmId id, std::shared_ptr<const cluster_pb::VmSpec> spec);
   // Inserts a stopped VM. The caller's first update_vm() emits its first event.
-  VmId insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec);
+  VmId insert_vm(SpecPointer spec);
   Host& get_mutable_host(HostId id);
   void emit_host_event(ClusterEventKind kind, HostId id, std::string_view detail = {});
   void emit_vm_event(ClusterEventKind kind, const Vm& vm, std::string_view detail);
@@ -70,8 +67,8 @@ class Transaction {
     HostId target_host;
     Epoch epoch;
     Resources size;
-    std::shared_ptr<const cluster_pb::VmSpec> spec;
-    std::shared_ptr<const cluster_pb::VmSpec> pending_spec;
+    SpecPointer spec;
+    SpecPointer pending_spec;
     bool is_enabled;
     VmState reported_state;
     Resources target_size;
@@ -92,14 +89,11 @@ class Transaction {
   const ClusterState& state_;
   StateData& data_;
   ApplyResult& result_;
-  SummarizedSpec summarized_spec_;
 };
 
-// Adds a new record of data.vms to the indexes and to its hosts' reservations. `summaries` may
-// describe its definitions.
-void index_vm(StateData& data, const Vm& vm, std::span<const SummarizedSpec> summaries = {});
-// Reverses index_vm(), but keeps the summaries for the VM's next index_vm().
-void unindex_vm(StateData& data, const Vm& vm);
+// Inserts `vm` into data.vms, or replaces the record with its id. Updates the indexes and the
+// reservations.
+void store_vm_record(StateData& data, Vm vm);
 // Deletes a record of data.vms, with all that is indexed by its id.
 void erase_vm(StateData& data, const Vm& vm);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 #include <unordered_set>
+#include <utility>
 
 #include "base/links.h"
 #include "base/text.h"
@@ -58,9 +59,13 @@ Status validate_names(std::string_view field, const NameList& names, std::size_t
                       count, min_count, max_count);
   }
   std::unordered_set<std::string_view> distinct_names;
-  for (const std::string& name : names) {
+  for (auto element = names.begin(); element != names.end(); ++element) {
+    const std::string& name = *element;
     QFENCE_RETURN_IF_ERROR(validate_name(field, name));
-    if (!distinct_names.insert(name).second) {
+    // A short list needs no allocation.
+    if (std::cmp_less_equal(names.size(), kMaxTagCount)
+            ? std::find(names.begin(), element, name) != element
+            : !distinct_names.insert(name).second) {
       return make_error(ErrorCode::kInvalidArgument, "{} lists {} twice", field, name);
     }
   }
@@ -144,12 +149,17 @@ Status validate_vm_fields(const cluster_pb::VmSpec& spec) {
        is_adopted ? validate_name("adopt_host", spec.adopt_host()) : Status()});
 }
 
+Status validate_vm_kind(const cluster_pb::VmSpec& spec, bool is_libvirt) {
+  return is_libvirt
+             ? Status()
+             : combine_checks("VM", spec.name(),
+                              {require(spec.adopt_host().empty(), "adopt_host needs libvirt_xml"),
+                               validate_stand_in_check(spec)});
+}
+
 Status validate_vm_spec(const cluster_pb::VmSpec& spec) {
   QFENCE_RETURN_IF_ERROR(validate_vm_fields(spec));
-  return combine_checks("VM", spec.name(),
-                        {require(spec.adopt_host().empty() || !spec.libvirt_xml().empty(),
-                                 "adopt_host needs libvirt_xml"),
-                         validate_check_support(spec)});
+  return validate_vm_kind(spec, !spec.libvirt_xml().empty());
 }
 
 Status validate_host_spec(const cluster_pb::HostSpec& spec) {

@@ -42,6 +42,9 @@ Status validate_range(std::string_view field, std::uint64_t value, std::uint64_t
 Status validate_tags(const google::protobuf::RepeatedPtrField<std::string>& tags);
 // Checks each field by itself. validate_vm_spec() also checks their combination.
 Status validate_vm_fields(const cluster_pb::VmSpec& spec);
+// The fields that only a libvirt VM may have.
+Status validate_vm_kind(const cluster_pb::VmSpec& spec, bool is_libvirt);
+// Both of the above.
 Status validate_vm_spec(const cluster_pb::VmSpec& spec);
 Status validate_host_spec(const cluster_pb::HostSpec& spec);
 Status validate_rule(const cluster_pb::Rule& rule);

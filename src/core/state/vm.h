@@ -9,7 +9,7 @@
 #include "base/ids.h"
 #include "core/state/containers/copy_on_write.h"
 #include "core/state/guest.pb.h"
-#include "core/state/records.pb.h"
+#include "core/state/guests/stored_spec.h"
 #include "core/state/resources.h"
 
 namespace qfence {
@@ -93,16 +93,17 @@ struct VmTransition {
   bool operator==(const VmTransition&) const = default;
 };
 
-inline Resources get_spec_size(const cluster_pb::VmSpec& spec) {
+// `spec` is a VmSpec or a StoredSpec.
+Resources get_spec_size(const auto& spec) {
   return {static_cast<std::int64_t>(spec.memory_mib()), spec.vcpus()};
 }
 
 // Times are cluster time unless named otherwise.
 struct Vm {
   VmId id;
-  std::shared_ptr<const cluster_pb::VmSpec> spec;
+  SpecPointer spec;
   // A new size or domain definition. It replaces `spec` when the current instance ends.
-  std::shared_ptr<const cluster_pb::VmSpec> pending_spec;
+  SpecPointer pending_spec;
   std::uint64_t version = 0;  // Increases with each change, so that a stale PlanAction is ignored.
 
   VmState state = VmState::kStopped;
@@ -179,7 +180,7 @@ struct Vm {
 
   const std::string& get_name() const { return spec->name(); }
   // The definition that the operator applied last.
-  const cluster_pb::VmSpec& get_latest_spec() const { return pending_spec ? *pending_spec : *spec; }
+  const StoredSpec& get_latest_spec() const { return pending_spec ? *pending_spec : *spec; }
   Resources get_size() const { return get_spec_size(*spec); }
   // The size of the next instance that is launched.
   Resources get_latest_size() const { return get_spec_size(get_latest_spec()); }

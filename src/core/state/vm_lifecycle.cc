@@ -121,10 +121,6 @@ void schedule_retry(Vm& vm, std::int64_t now_ms) {
 
 }  // namespace
 
-bool needs_io_drain(const cluster_pb::VmSpec& spec) {
-  return !spec.libvirt_xml().empty() && !spec.storage_enforces_epochs();
-}
-
 bool should_avoid_previous_host(const Vm& vm) {
   return vm.avoids_previous_host ||
          (vm.awaits_start() && vm.failure_detail->starts_with(failure_prefix::kHostFailure));

@@ -44,6 +44,9 @@ void finish_migration_abort(Vm& vm, std::int64_t now_ms);
 bool should_avoid_previous_host(const Vm& vm);
 
 // Whether only self-fencing, and no epoch check, protects the VM's disks.
-bool needs_io_drain(const cluster_pb::VmSpec& spec);
+template <typename Spec>  // VmSpec or StoredSpec.
+bool needs_io_drain(const Spec& spec) {
+  return !spec.libvirt_xml().empty() && !spec.storage_enforces_epochs();
+}
 
 }  // namespace qfence

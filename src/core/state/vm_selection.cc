@@ -82,7 +82,8 @@ bool matches_pattern(std::string_view name, std::string_view pattern) {
 Status add_matching_vms(const ClusterState& state, const std::string& pattern,
                         std::vector<VmId>& ids) {
   std::string name = pattern;
-  std::ranges::replace_if(name, [](char letter) { return letter == '*' || letter == '?'; }, 'x');
+  std::ranges::replace_if(
+      name, [](char letter) { return letter == '*' || letter == '?'; }, 'x');
   QFENCE_RETURN_IF_ERROR(validate_name("pattern, with x for each * and ?,", name));
   bool has_match = false;
   for (const Vm& vm : state.get_vms()) {
@@ -92,16 +93,6 @@ Status add_matching_vms(const ClusterState& state, const std::string& pattern,
     }
   }
   return has_match ? Status() : make_error(ErrorCode::kNotFound, "no VM matches {}", pattern);
-}
-
-cluster_pb::VmSpec make_changed_spec(const Vm& vm, const ChangeVms& command) {
-  cluster_pb::VmSpec spec = vm.get_latest_spec();
-  if (!command.fields().tags().empty()) {
-    spec.clear_tags();
-  }
-  spec.MergeFrom(command.fields());
-  edit_names(*spec.mutable_tags(), command.add_tags(), command.remove_tags());
-  return spec;
 }
 
 cluster_pb::Command make_single_vm_command(const ChangeVms& command, const std::string& name) {
@@ -139,12 +130,28 @@ void edit_names(google::protobuf::RepeatedPtrField<std::string>& names,
     return std::ranges::count(removed_names, name) > 0;
   };
   names.erase(std::remove_if(names.begin(), names.end(), is_removed), names.end());
+  if (added_names.empty()) {
+    return;
+  }
   std::set<std::string> present_names(names.begin(), names.end());
   for (const std::string& name : added_names) {
     if (present_names.insert(name).second) {
       *names.Add() = name;
     }
   }
+}
+
+cluster_pb::VmSpec make_changed_fields(const Vm& vm, const ChangeVms& command) {
+  cluster_pb::VmSpec fields = vm.get_latest_spec().get_fields();
+  if (!command.fields().tags().empty()) {
+    fields.clear_tags();
+  }
+  fields.MergeFrom(command.fields());
+  edit_names(*fields.mutable_tags(), command.add_tags(), command.remove_tags());
+  if (fields.ready_check().empty()) {
+    fields.clear_ready_check();
+  }
+  return fields;
 }
 
 bool has_tag(const Vm& vm, std::string_view tag) {
@@ -200,7 +207,7 @@ Result<std::vector<VmId>> select_vms(const ClusterState& state, const ChangeVms&
 std::vector<cluster_pb::Command> expand_vm_changes(const ClusterState& state,
                                                    const ChangeVms& command,
                                                    const std::vector<VmId>& ids) {
-  std::vector<cluster_pb::Command> commands(command.action() == ChangeVms::SET ? 1 : 0);
+  std::vector<cluster_pb::Command> commands;
   std::set<VmId> moved_vms;
   if (const Host* destination = state.find_host(command.to())) {
     std::ranges::copy_if(ids, std::inserter(moved_vms, moved_vms.end()), [&](VmId id) {
@@ -209,9 +216,7 @@ std::vector<cluster_pb::Command> expand_vm_changes(const ClusterState& state,
   }
   for (const VmId id : ids) {
     const Vm& vm = *state.find_vm(id);
-    if (command.action() == ChangeVms::SET) {
-      *commands.front().mutable_apply_vms()->add_vms() = make_changed_spec(vm, command);
-    } else if (command.action() != ChangeVms::REMOVE && !moved_vms.contains(id)) {
+    if (!moved_vms.contains(id)) {
       commands.push_back(make_single_vm_command(command, vm.get_name()));
       if (is_move(command)) {
         const std::vector<VmId> group = list_vms_moving_with(state, vm);

@@ -26,8 +26,10 @@ Result<std::vector<VmId>> select_vms(const ClusterState& state,
 // Also validates `command`.
 Result<std::vector<VmId>> select_vms(const ClusterState& state,
                                      const cluster_pb::ChangeVms& command);
-// The commands that carry out `command` on `ids`: one ApplyVms for SET, none for REMOVE, one for
-// each affinity group that is not at the destination of a move, and otherwise one for each VM.
+// What a SET makes of the VM's latest spec, without libvirt_xml.
+cluster_pb::VmSpec make_changed_fields(const Vm& vm, const cluster_pb::ChangeVms& command);
+// The commands that carry out `command` on `ids`: one for each affinity group that is not at the
+// destination of a move, and otherwise one for each VM. Precondition: it is no SET or REMOVE.
 std::vector<cluster_pb::Command> expand_vm_changes(const ClusterState& state,
                                                    const cluster_pb::ChangeVms& command,
                                                    const std::vector<VmId>& ids);

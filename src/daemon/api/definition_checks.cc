@@ -32,8 +32,8 @@ Result<CheckedDefinition> check_vm_definition(const ClusterState& state, const V
     // The state checks this too, but names only the first VM.
     cluster_pb::VmSpec corrected = spec;
     corrected.set_libvirt_xml(checked->xml);
-    QFENCE_RETURN_IF_ERROR(check_disk_replacement(state, vm, corrected,
-                                                  *summarize_definition(corrected), replace_disks));
+    QFENCE_RETURN_IF_ERROR(check_disk_replacement(
+        state, vm, *StoredSpec::create(std::move(corrected)), replace_disks));
   } else if (vm != nullptr && !awaits_adoption(state, *vm)) {
     QFENCE_RETURN_IF_ERROR(check_replacement(vm->get_latest_spec().libvirt_xml(), checked->xml,
                                              spec.name(), get_device_rules(state)));

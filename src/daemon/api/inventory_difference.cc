@@ -22,15 +22,32 @@ void compare_definition(std::string_view kind, const Definition* stored, const D
     changes.added.push_back(applied.name());
     return;
   }
-  if (stored->SerializeAsString() == applied.SerializeAsString()) {
+  std::vector<FieldDifference> differences = compare_messages(*stored, applied);
+  if (differences.empty()) {
     ++changes.unchanged_count;
     return;
   }
   changes.updated.push_back(applied.name());
-  for (const auto& [field, old_json, new_json] :
-       compare_fields(convert_to_json(*stored), convert_to_json(applied))) {
-    fields.push_back({kind, applied.name(), field, old_json, new_json});
+  for (auto& [field, old_json, new_json] : differences) {
+    fields.push_back(
+        {kind, applied.name(), std::move(field), std::move(old_json), std::move(new_json)});
   }
+}
+
+// `applied` has a libvirt_xml only if that differs from the VM's.
+void compare_vm(const Vm& vm, cluster_pb::VmSpec applied, bool has_new_xml,
+                InventoryDifference& difference) {
+  const StoredSpec& latest = vm.get_latest_spec();
+  const bool is_toggled = applied.has_enabled() && applied.enabled() != vm.is_enabled;
+  if (!has_new_xml && !is_toggled) {
+    applied.clear_enabled();
+    compare_definition("vm", &latest.get_fields(), applied, difference.vms, difference.fields);
+    return;
+  }
+  cluster_pb::VmSpec stored = has_new_xml ? latest.make_message() : latest.get_fields();
+  stored.set_enabled(vm.is_enabled);
+  applied.set_enabled(vm.is_enabled != is_toggled);
+  compare_definition("vm", &stored, applied, difference.vms, difference.fields);
 }
 
 }  // namespace
@@ -40,20 +57,17 @@ InventoryDifference compare_inventory(const ClusterState& state,
   InventoryDifference difference;
   for (const cluster_pb::VmSpec& spec : command.vms()) {
     const Vm* vm = state.find_vm(spec.name());
-    cluster_pb::VmSpec applied = fill_vm_defaults(spec);
-    cluster_pb::VmSpec stored;
-    if (vm != nullptr) {
-      stored = vm->get_latest_spec();
-      stored.set_enabled(vm->is_enabled);
-      applied.set_enabled(spec.has_enabled() ? spec.enabled() : vm->is_enabled);
-      std::ignore = keep_device_revision(state, *vm, applied);
-      if (stored.libvirt_xml() == applied.libvirt_xml()) {  // It would dominate the comparison.
-        stored.clear_libvirt_xml();
-        applied.clear_libvirt_xml();
-      }
+    if (vm == nullptr) {
+      difference.vms.added.push_back(spec.name());
+      continue;
     }
-    compare_definition("vm", vm != nullptr ? &stored : nullptr, applied, difference.vms,
-                       difference.fields);
+    cluster_pb::VmSpec applied = fill_vm_defaults(spec);
+    std::ignore = keep_device_revision(state, *vm, applied);
+    const bool has_new_xml = applied.libvirt_xml() != vm->get_latest_spec().libvirt_xml();
+    if (!has_new_xml) {
+      applied.clear_libvirt_xml();
+    }
+    compare_vm(*vm, std::move(applied), has_new_xml, difference);
   }
   for (const cluster_pb::Rule& rule : command.rules()) {
     const ResolvedRule* stored = state.get_rule_set().find_rule(rule.name());
@@ -88,12 +102,12 @@ InventoryDifference compare_selection(const ClusterState& state,
                                       const cluster_pb::ChangeVms& command) {
   const std::vector<VmId> ids = select_vms(state, command).value_or(std::vector<VmId>());
   InventoryDifference difference;
-  if (command.action() == cluster_pb::ChangeVms::SET) {
-    difference =
-        compare_inventory(state, expand_vm_changes(state, command, ids).front().apply_vms());
-  }
   for (const VmId id : ids) {
-    difference.selected_vms.push_back(state.find_vm(id)->get_name());
+    const Vm& vm = *state.find_vm(id);
+    difference.selected_vms.push_back(vm.get_name());
+    if (command.action() == cluster_pb::ChangeVms::SET) {
+      compare_vm(vm, make_changed_fields(vm, command), false, difference);
+    }
   }
   return difference;
 }

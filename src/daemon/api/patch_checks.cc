@@ -17,6 +17,14 @@ bool has_field_value(const Message& message, const FieldDescriptor* field) {
                               : message.GetReflection()->HasField(message, field);
 }
 
+// Whether `patch` has a value, such as an empty list, that its `parsed` form cannot express.
+bool has_empty_field(const Json& patch, const Message& parsed) {
+  return std::ranges::any_of(patch.get_ref<const Json::object_t&>(), [&](const auto& item) {
+    const FieldDescriptor* field = parsed.GetDescriptor()->FindFieldByName(item.first);
+    return field != nullptr && !has_field_value(parsed, field);
+  });
+}
+
 Status check_patch(const Json& patch, const Message& parsed, const Message& stored,
                    std::string_view resolution) {
   for (const auto& [key, value] : patch.items()) {
@@ -60,10 +68,14 @@ Status check_empty_fields(const ClusterState& state, const cluster_pb::Command& 
                                               "apply an inventory whose datastore omits the field");
   }
   if (command.has_change_vms()) {
+    if (!has_empty_field(patch.at("fields"), command.change_vms().fields())) {
+      return {};
+    }
     for (const VmId id : select_vms(state, command.change_vms()).value_or(std::vector<VmId>())) {
-      QFENCE_RETURN_IF_ERROR(check_patch(
-          patch.at("fields"), command.change_vms().fields(), state.find_vm(id)->get_latest_spec(),
-          "set it on one VM, apply an inventory, or use remove_tags (--remove-tags)"));
+      QFENCE_RETURN_IF_ERROR(
+          check_patch(patch.at("fields"), command.change_vms().fields(),
+                      state.find_vm(id)->get_latest_spec().get_fields(),
+                      "set it on one VM, apply an inventory, or use remove_tags (--remove-tags)"));
     }
     return {};
   }

@@ -17,7 +17,7 @@ namespace {
 using Fields = Json::object_t;
 
 Json encode_vm_spec(const Vm& vm) {
-  cluster_pb::VmSpec spec = vm.get_latest_spec();
+  cluster_pb::VmSpec spec = vm.get_latest_spec().make_message();
   spec.set_enabled(vm.is_enabled);
   return convert_to_json(spec);
 }
@@ -129,9 +129,10 @@ HttpResponse render_page(const ClusterView& view, const char* name, const Page<I
 Vm redact_vm(Vm vm) {
   for (auto* spec : {&vm.spec, &vm.pending_spec}) {
     if (*spec && !(*spec)->libvirt_xml().empty()) {
-      auto redacted = std::make_shared<cluster_pb::VmSpec>(**spec);
-      redacted->set_libvirt_xml(redact_secrets(redacted->libvirt_xml()));
-      *spec = std::move(redacted);
+      *spec = std::make_shared<const StoredSpec>(
+          (*spec)->get_fields(),
+          std::make_shared<const std::string>(redact_secrets((*spec)->libvirt_xml())),
+          (*spec)->get_summary());
     }
   }
   return vm;

@@ -167,6 +167,32 @@ Status make_unknown_field_error(const Descriptor& descriptor, std::string_view k
                     fmt::join(names, ", "));
 }
 
+Json read_field(const Message& message, const FieldDescriptor& field) {
+  return field.is_repeated() ? read_repeated_field(message, field)
+                             : read_singular_field(message, field);
+}
+
+// Decides the common types without a conversion. Precondition: `message` has `field`.
+bool is_known_equal(const Message& message, const Message& other, const FieldDescriptor& field) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  const bool is_string = field.cpp_type() == FieldDescriptor::CPPTYPE_STRING;
+  std::string buffer;
+  std::string other_buffer;
+  if (field.is_repeated()) {
+    const int size = reflection.FieldSize(message, &field);
+    bool is_equal = is_string && size == reflection.FieldSize(other, &field);
+    for (int index = 0; is_equal && index < size; ++index) {
+      is_equal = reflection.GetRepeatedStringReference(message, &field, index, &buffer) ==
+                 reflection.GetRepeatedStringReference(other, &field, index, &other_buffer);
+    }
+    return is_equal;
+  }
+  return reflection.HasField(other, &field) &&
+         (is_string ? reflection.GetStringReference(message, &field, &buffer) ==
+                          reflection.GetStringReference(other, &field, &other_buffer)
+                    : read_singular_field(message, field) == read_singular_field(other, field));
+}
+
 }  // namespace
 
 Json convert_to_json(const Message& message) {
@@ -176,8 +202,7 @@ Json convert_to_json(const Message& message) {
   object.reserve(fields.size());
   for (const FieldDescriptor* field : fields) {
     if (has_json_form(*field)) {
-      object[field->name()] = field->is_repeated() ? read_repeated_field(message, *field)
-                                                   : read_singular_field(message, *field);
+      object[field->name()] = read_field(message, *field);
     }
   }
   return object;
@@ -201,6 +226,23 @@ std::vector<FieldDifference> compare_fields(const Json& old_values, const Json& 
     }
   }
   return differences;
+}
+
+std::vector<FieldDifference> compare_messages(const Message& old_message,
+                                              const Message& new_message) {
+  const auto convert_differences = [](const Message& message, const Message& other) {
+    std::vector<const FieldDescriptor*> fields;
+    message.GetReflection()->ListFields(message, &fields);
+    Json::object_t object;
+    for (const FieldDescriptor* field : fields) {
+      if (has_json_form(*field) && !is_known_equal(message, other, *field)) {
+        object[field->name()] = read_field(message, *field);
+      }
+    }
+    return Json(std::move(object));
+  };
+  return compare_fields(convert_differences(old_message, new_message),
+                        convert_differences(new_message, old_message));
 }
 
 Status convert_from_json(const Json& object, Message& message) {

@@ -22,6 +22,9 @@ struct FieldDifference {
 };
 // Compares two objects. An absent field counts as null.
 std::vector<FieldDifference> compare_fields(const Json& old_values, const Json& new_values);
+// The same for the JSON forms of two messages of one type. It converts only the fields that differ.
+std::vector<FieldDifference> compare_messages(const google::protobuf::Message& old_message,
+                                              const google::protobuf::Message& new_message);
 
 // A null leaves its field unset. The error for an unknown key or a bad value names the field.
 Status convert_from_json(const Json& object, google::protobuf::Message& message);

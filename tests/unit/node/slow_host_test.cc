@@ -150,7 +150,8 @@ InstanceCommand make_launch(SlowHostCluster& cluster, HostId host,
           .epoch = Epoch(start.epoch()),
           .incarnation = cluster.get_state().find_host(host)->incarnation,
           .goal = InstanceGoal::kRun,
-          .spec = cluster.get_state().find_vm(VmId(start.vm()))->spec};
+          .spec = std::make_shared<cluster_pb::VmSpec>(
+              cluster.get_state().find_vm(VmId(start.vm()))->spec->make_message())};
 }
 
 TEST(SlowHostTest, EqualHostsKeepTheirStarts) {

@@ -56,7 +56,7 @@ TEST_F(ReadinessStateTest, ANewCheckDiscardsTheResultOfThePreviousOne) {
   set_vm("db", "ready_check: 'tcp:192.0.2.1:80'");
   EXPECT_EQ(get_vm_readiness("db"), Readiness::kUnknown);
   set_vm("db", "ready_check: ''");
-  EXPECT_FALSE(get_vm("db").spec->has_ready_check());
+  EXPECT_FALSE(get_vm("db").spec->get_fields().has_ready_check());
 }
 
 TEST_F(ReadinessStateTest, ALiveMigrationKeepsTheReadinessAndTheBoot) {

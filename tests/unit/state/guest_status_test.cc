@@ -52,7 +52,7 @@ TEST_F(GuestStatusTest, NewDiskKeepsEpochAndIsClaimed) {
 TEST_F(GuestStatusTest, RefusesDefinitionThatCommitsAfterASnapshotThatItPredates) {
   start_guest("a", make_disk_xml("/base"));
   const std::string inventory =
-      "apply_vms { vms { " + get_vm("a").spec->ShortDebugString() + " } }";
+      "apply_vms { vms { " + get_vm("a").spec->make_message().ShortDebugString() + " } }";
   execute(make_report("a", "devices: \"" + make_disk_xml("/overlay") + "\""));
   EXPECT_THAT(get_refusal(inventory), HasSubstr("writes would be lost"));
   EXPECT_THAT(get_vm("a").get_latest_spec().libvirt_xml(), HasSubstr("/overlay"));

@@ -40,7 +40,7 @@ cluster_pb::Command export_inventory(const ClusterState& state) {
   cluster_pb::ApplyVms& inventory = *command.mutable_apply_vms();
   for (const Vm& vm : state.get_vms()) {
     if (!vm.is_removed) {
-      (*inventory.add_vms() = vm.get_latest_spec()).set_enabled(vm.is_enabled);
+      (*inventory.add_vms() = vm.get_latest_spec().make_message()).set_enabled(vm.is_enabled);
     }
   }
   for (const ResolvedRule& rule : state.get_rule_set().rules) {
@@ -57,6 +57,24 @@ cluster_pb::Command export_inventory(const ClusterState& state) {
   return command;
 }
 
+// A change updates these only where it must, whereas a snapshot's decoder derives them all.
+auto list_derived_fields(const ClusterState& state) {
+  std::vector<std::pair<std::vector<VmId>, std::vector<VmId>>> members;
+  for (const ResolvedRule& rule : state.get_rule_set().rules) {
+    members.emplace_back(rule.vms, rule.after);
+  }
+  const StateData& data = state.get_data();
+  std::vector<VmDatastores> datastores;
+  for (const Vm& vm : state.get_vms()) {
+    datastores.push_back(data.datastore_table.get_vm_datastores(vm.id));
+  }
+  auto claims = data.disk_claims.list_claims();
+  std::ranges::sort(claims);
+  return std::tuple(members, state.get_rule_set().inherited_priorities, datastores, claims,
+                    data.vm_counts, *data.vm_counts_by_size, data.misplaced_vm_ids.list_ids(),
+                    data.drained_vm_ids.list_ids());
+}
+
 TEST(PersistencePropertyTest, ReplicaThatLoadsEachSnapshotStaysEqual) {
   static std::uint64_t last_seed = 0;
   ClusterState replica;
@@ -71,6 +89,7 @@ TEST(PersistencePropertyTest, ReplicaThatLoadsEachSnapshotStaysEqual) {
         const Result<ClusterState> loaded = ClusterState::decode_snapshot(snapshot);
         ASSERT_TRUE(loaded) << loaded.error().message;
         ASSERT_TRUE(loaded->encode_snapshot() == snapshot);
+        ASSERT_TRUE(list_derived_fields(*loaded) == list_derived_fields(state));
         replica = *loaded;
       },
       [&](LogIndex index, const cluster_pb::Entry& entry) { replica.apply(index, entry); });
@@ -88,11 +107,11 @@ TEST(PersistencePropertyTest, BackupRestoresEachVmAndStartsNoInactiveOne) {
       const Vm* copy = restored->find_vm(vm.get_name());
       ASSERT_EQ(copy == nullptr, vm.is_removed);
       if (copy != nullptr) {
-        cluster_pb::VmSpec expected = vm.get_latest_spec();
+        cluster_pb::VmSpec expected = vm.get_latest_spec().make_message();
         expected.clear_initial_hosts();
         EXPECT_EQ(copy->origin == InstanceOrigin::kAdoption,
                   vm.origin == InstanceOrigin::kAdoption);
-        EXPECT_EQ(copy->spec->SerializeAsString(), expected.SerializeAsString());
+        EXPECT_EQ(copy->spec->make_message().SerializeAsString(), expected.SerializeAsString());
         EXPECT_EQ(copy->is_enabled, vm.is_enabled);
         EXPECT_TRUE(vm.is_active() || !copy->is_active());
       }

@@ -45,6 +45,26 @@ TEST_F(StateDeltaTest, ReplacesTheCommandAndOmitsUnchangedXml) {
   }
 }
 
+TEST_F(StateDeltaTest, EditOfOtherFieldsSharesTheXmlOnLeaderAndReplica) {
+  add_large_vm();
+  const SpecPointer original = state_.find_vm("db")->spec;
+  cluster_pb::VmSpec resized = original->make_message();
+  resized.set_memory_mib(2048);
+  for (const std::string& text : {std::string("change_vms { action: SET vms: 'db' add_tags: 'a' }"),
+                                  make_apply_command({resized}).ShortDebugString()}) {
+    const EvaluatedEntry evaluated = evaluate_command(text).value();
+    EXPECT_LT(evaluated.entry.ByteSizeLong(), 1000U);
+    state_.apply(evaluated.state.get_revision(), evaluated.entry);
+    for (const Vm* vm : {state_.find_vm("db"), evaluated.state.find_vm("db")}) {
+      EXPECT_NE(vm->spec, original);
+      EXPECT_EQ(vm->spec->get_summary(), original->get_summary());
+      EXPECT_EQ(&vm->spec->libvirt_xml(), &original->libvirt_xml());
+      EXPECT_EQ(&vm->get_latest_spec().libvirt_xml(), &original->libvirt_xml());
+    }
+  }
+  EXPECT_EQ(state_.find_vm("db")->pending_spec->memory_mib(), 2048U);
+}
+
 TEST_F(StateDeltaTest, ReplicaLearnsOfARefusalAndAuditsIt) {
   const EvaluatedEntry evaluated = evaluate_command("enable_vm { vm: 'absent' }").value();
   const ApplyResult result = state_.apply(evaluated.state.get_revision(), evaluated.entry);

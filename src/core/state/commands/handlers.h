@@ -7,7 +7,11 @@
 namespace qfence {
 
 // inventory_handlers.cc
-Status apply_command(Transaction& transaction, cluster_pb::ApplyVms command);
+Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RefreshSummaries& command);
+// Carries out a SET. The caller rolls back after an error.
+Status edit_vms(Transaction& transaction, const cluster_pb::ChangeVms& command,
+                const std::vector<VmId>& ids);
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveVm& command);
 Status remove_vms(Transaction& transaction, const std::vector<VmId>& ids);
 
@@ -82,7 +86,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
 // Refuses on_lease_loss=pause together with a VM whose storage does not enforce epochs, while a
 // host may run version 0.4.0.
 Status check_pause_mode(const ClusterState& state, const cluster_pb::Settings& settings,
-                        const cluster_pb::VmSpec& spec);
+                        const StoredSpec& spec);
 
 // credential_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::CreateApiToken& command);

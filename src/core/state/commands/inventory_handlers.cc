@@ -1,8 +1,7 @@
 // Adding, changing and removing VM definitions.
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <optional>
+#include <ranges>
 #include <unordered_set>
 
 #include "base/text.h"
@@ -23,8 +22,34 @@ namespace qfence {
 namespace {
 
 using cluster_pb::VmSpec;
-using SpecPointer = std::shared_ptr<const VmSpec>;
 using NameSet = std::unordered_set<std::string_view>;
+
+// About 10 ms of parsing.
+constexpr std::size_t kSummaryRefreshCount = 100;
+
+struct VmChange {
+  VmId id;  // Unset for a new VM.
+  SpecPointer spec;
+  std::optional<bool> enabled;
+};
+
+std::optional<bool> take_enabled(VmSpec& spec) {
+  const auto enabled = spec.has_enabled() ? std::optional(spec.enabled()) : std::nullopt;
+  spec.clear_enabled();
+  return enabled;
+}
+
+// Parses libvirt_xml, unless the VM already has this domain.
+VmChange make_vm_change(const ClusterState& state, VmSpec spec) {
+  const std::optional<bool> enabled = take_enabled(spec);
+  const Vm* vm = state.find_vm(spec.name());
+  spec = fill_vm_defaults(std::move(spec));
+  return vm == nullptr ? VmChange{{}, StoredSpec::create(std::move(spec)), enabled}
+                       : VmChange{vm->id,
+                                  StoredSpec::create(std::move(spec),
+                                                     {vm->pending_spec.get(), vm->spec.get()}),
+                                  enabled};
+}
 
 NameSet collect_selectors(const ClusterState& state) {
   NameSet selectors = {"all"};
@@ -36,11 +61,11 @@ NameSet collect_selectors(const ClusterState& state) {
   return selectors;
 }
 
-Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_create_only,
+Status check_definition(const ClusterState& state, const VmChange& change, bool is_create_only,
                         const NameSet& selectors) {
-  QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
+  const StoredSpec& spec = *change.spec;
   QFENCE_RETURN_IF_ERROR(check_pause_mode(state, state.get_settings(), spec));
-  const Vm* existing = state.find_vm(spec.name());
+  const Vm* existing = state.find_vm(change.id);
   if (existing != nullptr && existing->is_removed) {
     return make_error(ErrorCode::kConflict,
                       "VM {} is being removed; add it again once its stop is confirmed",
@@ -66,8 +91,7 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
                       spec.name());
   }
   if (existing != nullptr && state.has_feature_version(1) && !state.has_feature_version(3) &&
-      !awaits_adoption(state, *existing) &&
-      spec.libvirt_xml() != existing->get_latest_spec().libvirt_xml()) {
+      !awaits_adoption(state, *existing) && !spec.has_equal_xml(existing->get_latest_spec())) {
     if (const Status status =
             check_replacement(existing->get_latest_spec().libvirt_xml(), spec.libvirt_xml(),
                               spec.name(), get_device_rules(state));
@@ -85,7 +109,8 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
   return {};
 }
 
-Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& command) {
+Result<std::vector<VmChange>> prepare_vm_changes(const ClusterState& state,
+                                                 const cluster_pb::ApplyVms& command) {
   if (command.prune() && command.vms().empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "prune with an inventory of no VMs would remove every VM");
@@ -103,23 +128,29 @@ Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& 
   }
   NameSet names;
   std::size_t vm_count = state.get_vms().size();
+  std::vector<VmChange> changes;
   for (const VmSpec& spec : command.vms()) {
-    QFENCE_RETURN_IF_ERROR(check_definition(state, spec, command.create_only(), selectors));
+    QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
+    const VmChange& change = changes.emplace_back(make_vm_change(state, spec));
+    QFENCE_RETURN_IF_ERROR(check_definition(state, change, command.create_only(), selectors));
     if (!names.insert(spec.name()).second) {
       return make_error(ErrorCode::kInvalidArgument, "VM {} is defined twice", spec.name());
     }
-    vm_count += state.find_vm(spec.name()) == nullptr ? 1 : 0;
+    vm_count += change.id.is_set() ? 0 : 1;
     if (vm_count > kMaxVmCount) {
       return make_error(ErrorCode::kTooLarge, "cannot add VM {}: the limit is {} VMs", spec.name(),
                         kMaxVmCount);
     }
   }
-  return {};
+  return changes;
 }
 
-Status check_disk_claims(const ClusterState& state, const Vm* vm, const VmSpec& spec,
-                         const DefinitionSummary& summary) {
-  for (const WritableDisk& disk : summary.claims) {
+Status check_disk_claims(const ClusterState& state, const Vm* vm, const StoredSpec& spec) {
+  if (vm != nullptr && state.has_feature_version(3) &&
+      spec.has_equal_domain(vm->get_latest_spec())) {
+    return {};
+  }
+  for (const WritableDisk& disk : spec.get_summary()->claims) {
     QFENCE_RETURN_IF_ERROR(check_disk_is_no_slot_volume(state, disk.identity));
     if (const Vm* other = find_conflicting_vm(state, vm != nullptr ? vm->id : VmId(), disk)) {
       return make_error(ErrorCode::kConflict, "VM {}: {}", spec.name(),
@@ -132,13 +163,12 @@ Status check_disk_claims(const ClusterState& state, const Vm* vm, const VmSpec& 
 // An instance keeps its size and domain definition; the other fields apply at once.
 void replace_spec(Vm& vm, const SpecPointer& spec) {
   const Resources reserved_size = vm.get_size();
-  if (vm.host.is_set() && !have_equal_domains(*vm.spec, *spec)) {
-    auto effective = std::make_shared<VmSpec>(*spec);
-    effective->set_memory_mib(vm.spec->memory_mib());
-    effective->set_vcpus(vm.spec->vcpus());
-    effective->set_libvirt_xml(vm.spec->libvirt_xml());
-    effective->set_storage_enforces_epochs(vm.spec->storage_enforces_epochs());
-    vm.spec = std::move(effective);
+  if (vm.host.is_set() && !vm.spec->has_equal_domain(*spec)) {
+    VmSpec fields = spec->get_fields();
+    fields.set_memory_mib(vm.spec->memory_mib());
+    fields.set_vcpus(vm.spec->vcpus());
+    fields.set_storage_enforces_epochs(vm.spec->storage_enforces_epochs());
+    vm.spec = vm.spec->replace_fields(std::move(fields));
     vm.pending_spec = spec;
   } else {
     vm.spec = spec;
@@ -152,24 +182,27 @@ void replace_spec(Vm& vm, const SpecPointer& spec) {
 Status change_vm(Transaction& transaction, const Vm& existing, SpecPointer stored,
                  std::optional<bool> enabled) {
   if (transaction.get_state().has_feature_version(2) &&
-      stored->libvirt_xml() != existing.get_latest_spec().libvirt_xml()) {
-    auto revised = std::make_shared<VmSpec>(*stored);
-    QFENCE_RETURN_IF_ERROR(keep_device_revision(transaction.get_state(), existing, *revised));
-    stored = std::move(revised);
+      !stored->has_equal_xml(existing.get_latest_spec())) {
+    VmSpec revised = stored->make_message();
+    QFENCE_RETURN_IF_ERROR(keep_device_revision(transaction.get_state(), existing, revised));
+    stored = StoredSpec::create(std::move(revised),
+                                {existing.pending_spec.get(), existing.spec.get(), stored.get()});
   }
-  const VmSpec& spec = *stored;
+  const StoredSpec& spec = *stored;
   const VmId id = existing.id;
   const bool is_toggled = enabled && *enabled != existing.is_enabled;
   // A corrected definition must not leave the error of the previous one.
-  const bool is_retry = existing.state == VmState::kError && existing.is_enabled && !is_toggled &&
-                        transaction.get_state().has_feature_version(1) &&
-                        (spec.libvirt_xml() != existing.spec->libvirt_xml() ||
-                         get_spec_size(spec) != existing.get_size());
+  const bool is_retry =
+      existing.state == VmState::kError && existing.is_enabled && !is_toggled &&
+      transaction.get_state().has_feature_version(1) &&
+      (!spec.has_equal_xml(*existing.spec) || get_spec_size(spec) != existing.get_size());
   const bool is_new_adoption = transaction.get_state().has_feature_version(2) &&
                                !existing.host.is_set() && !spec.adopt_host().empty() &&
                                spec.adopt_host() != existing.spec->adopt_host();
   const bool is_enabled = existing.is_enabled != is_toggled;
-  if (!google::protobuf::util::MessageDifferencer::Equals(spec, existing.get_latest_spec())) {
+  if (const StoredSpec& latest = existing.get_latest_spec();
+      !spec.has_equal_xml(latest) ||
+      spec.get_fields().SerializeAsString() != latest.get_fields().SerializeAsString()) {
     const ClusterState& state = transaction.get_state();
     const bool was_pinned = has_local_disk_pins(state) && uses_pinned_directory(state, existing);
     transaction.update_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
@@ -198,27 +231,37 @@ Status create_vm(Transaction& transaction, SpecPointer stored, bool is_enabled) 
   return {};
 }
 
-// Moves libvirt_xml from `spec` into the state.
-Status store_vm(Transaction& transaction, VmSpec spec, bool replace_disks) {
-  const auto enabled = spec.has_enabled() ? std::optional(spec.enabled()) : std::nullopt;
-  spec.clear_enabled();
-  const auto stored = std::make_shared<const VmSpec>(fill_vm_defaults(std::move(spec)));
-  const Vm* existing = transaction.get_state().find_vm(stored->name());
+Status store_vm(Transaction& transaction, const VmChange& change, bool replace_disks) {
   const ClusterState& state = transaction.get_state();
-  const DefinitionSummary& summary =
-      transaction.summarize_spec(existing != nullptr ? existing->id : VmId(), stored);
-  QFENCE_RETURN_IF_ERROR(check_disk_claims(state, existing, *stored, summary));
+  const Vm* existing = state.find_vm(change.id);
+  QFENCE_RETURN_IF_ERROR(check_disk_claims(state, existing, *change.spec));
   const Result<std::set<std::string>> confirmed_sources =
-      check_disk_replacement(state, existing, *stored, summary, replace_disks);
+      check_disk_replacement(state, existing, *change.spec, replace_disks);
   if (!confirmed_sources) {
-    return make_error(ErrorCode::kConflict, "VM {}: {}", stored->name(),
+    return make_error(ErrorCode::kConflict, "VM {}: {}", change.spec->name(),
                       confirmed_sources.error().message);
   }
   QFENCE_RETURN_IF_ERROR(existing != nullptr
-                             ? change_vm(transaction, *existing, stored, enabled)
-                             : create_vm(transaction, stored, enabled.value_or(true)));
-  confirm_images(transaction.get_data(), state.find_vm(stored->name())->id, *confirmed_sources);
+                             ? change_vm(transaction, *existing, change.spec, change.enabled)
+                             : create_vm(transaction, change.spec, change.enabled.value_or(true)));
+  StateData& data = transaction.get_data();
+  confirm_images(data, change.id.is_set() ? change.id : data.last_vm_id, *confirmed_sources);
   return {};
+}
+
+// Of `command`, it reads the rules and the flags.
+Status store_vms_and_rules(Transaction& transaction, const std::vector<VmChange>& changes,
+                           const cluster_pb::ApplyVms& command) {
+  const ClusterState& state = transaction.get_state();
+  bool affects_rules = !command.rules().empty();
+  for (const VmChange& change : changes) {
+    affects_rules = affects_rules ||
+                    state.get_rule_set().is_affected_by(state.find_vm(change.id), *change.spec);
+    QFENCE_RETURN_IF_ERROR(store_vm(transaction, change, command.replace_disks()));
+  }
+  return affects_rules ? merge_rules(transaction, {command.rules().begin(), command.rules().end()},
+                                     command.create_only())
+                       : Status();
 }
 
 Status replace_labels(Transaction& transaction, const cluster_pb::HostLabels& labels) {
@@ -236,7 +279,8 @@ Status replace_labels(Transaction& transaction, const cluster_pb::HostLabels& la
   return {};
 }
 
-Status apply_definitions(Transaction& transaction, cluster_pb::ApplyVms& command) {
+Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command,
+                         const std::vector<VmChange>& changes) {
   const ClusterState previous_state = transaction.get_state();
   QFENCE_RETURN_IF_ERROR(
       remove_vms(transaction, list_pruned_vms(transaction.get_state(), command)));
@@ -251,29 +295,58 @@ Status apply_definitions(Transaction& transaction, cluster_pb::ApplyVms& command
   for (const cluster_pb::DatastoreSpec& spec : command.datastores()) {
     QFENCE_RETURN_IF_ERROR(define_datastore(transaction, spec, command.create_only()));
   }
-  for (VmSpec& spec : *command.mutable_vms()) {
-    QFENCE_RETURN_IF_ERROR(store_vm(transaction, std::move(spec), command.replace_disks()));
-  }
-  QFENCE_RETURN_IF_ERROR(merge_rules(transaction, {command.rules().begin(), command.rules().end()},
-                                     command.create_only()));
+  QFENCE_RETURN_IF_ERROR(store_vms_and_rules(transaction, changes, command));
   // Only now, so that one inventory can rename a label in the hosts and in their rules.
   return command.hosts().empty() ? Status() : recheck_location_rules(transaction, previous_state);
 }
 
 }  // namespace
 
-Status apply_command(Transaction& transaction, cluster_pb::ApplyVms command) {
-  QFENCE_RETURN_IF_ERROR(check_definitions(transaction.get_state(), command));
+Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  const Result<std::vector<VmChange>> changes =
+      prepare_vm_changes(transaction.get_state(), command);
+  QFENCE_RETURN_IF_ERROR(changes);
   // Disks, adoptions and rules are checked against the changed state, so a refusal rolls back.
-  return transaction.apply_atomically([&] { return apply_definitions(transaction, command); });
+  return transaction.apply_atomically(
+      [&] { return apply_definitions(transaction, command, *changes); });
+}
+
+Status edit_vms(Transaction& transaction, const cluster_pb::ChangeVms& command,
+                const std::vector<VmId>& ids) {
+  const ClusterState& state = transaction.get_state();
+  std::vector<VmChange> changes;
+  changes.reserve(ids.size());
+  for (const VmId id : ids) {
+    const StoredSpec& latest = state.find_vm(id)->get_latest_spec();
+    VmSpec fields = make_changed_fields(*state.find_vm(id), command);
+    QFENCE_RETURN_IF_ERROR(validate_vm_fields(fields));
+    QFENCE_RETURN_IF_ERROR(validate_vm_kind(fields, !latest.libvirt_xml().empty()));
+    const std::optional<bool> enabled = take_enabled(fields);
+    changes.push_back({id, latest.replace_fields(std::move(fields)), enabled});
+    QFENCE_RETURN_IF_ERROR(check_definition(state, changes.back(), false, {}));
+  }
+  return store_vms_and_rules(transaction, changes, {});
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::RefreshSummaries& /*command*/) {
+  const std::vector<VmId> ids =
+      transaction.get_data().definition_index.get_outdated_vms().list_ids();
+  for (const VmId id : ids | std::views::take(kSummaryRefreshCount)) {
+    transaction.update_vm(id, [](Vm& vm) {
+      vm.spec = vm.spec->refresh_summary();
+      vm.pending_spec = vm.pending_spec ? vm.pending_spec->refresh_summary() : nullptr;
+    });
+  }
+  return {};
 }
 
 Status remove_vms(Transaction& transaction, const std::vector<VmId>& ids) {
   // Without its tags, a VM leaves the rules that name them.
   for (const VmId id : ids) {
     if (const Vm& current = *transaction.get_state().find_vm(id); !current.spec->tags().empty()) {
-      const auto spec = std::make_shared<VmSpec>(current.get_latest_spec());
-      spec->clear_tags();
+      VmSpec fields = current.get_latest_spec().get_fields();
+      fields.clear_tags();
+      const SpecPointer spec = current.get_latest_spec().replace_fields(std::move(fields));
       transaction.update_vm(id, [&](Vm& vm) { replace_spec(vm, spec); });
     }
   }

@@ -28,7 +28,7 @@ Status merge_settings(Transaction& transaction, const cluster_pb::Settings& chan
 }  // namespace
 
 Status check_pause_mode(const ClusterState& state, const cluster_pb::Settings& settings,
-                        const cluster_pb::VmSpec& spec) {
+                        const StoredSpec& spec) {
   if (!state.has_feature_version(1) && settings.on_lease_loss() == cluster_pb::Settings::PAUSE &&
       needs_io_drain(spec)) {
     return make_error(ErrorCode::kConflict,

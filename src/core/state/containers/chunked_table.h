@@ -70,6 +70,12 @@ class ChunkedTable {
     return slot.get_mutable();
   }
 
+  void assign(std::size_t index, Value value) {
+    CopyOnWrite<Value>& slot = get_mutable_slot(index);
+    size_ += slot.find_value() == nullptr ? 1 : 0;
+    slot.assign(std::move(value));
+  }
+
   void erase(std::size_t index) {
     if (find(index) == nullptr) {
       return;

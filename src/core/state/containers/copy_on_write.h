@@ -2,6 +2,7 @@
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <utility>
 
 namespace qfence {
 
@@ -18,6 +19,9 @@ class CopyOnWrite {
   // use_count() is an acquire load, so the reads of each destroyed copy precede a modification.
   bool is_shared() const { return node_ && node_->use_count() > 1; }
 
+  // Unlike an assignment to get_mutable(), it never copies the previous value.
+  void assign(Value value) { node_ = new Node(std::move(value)); }
+
   // The reference must not be used after this object has been copied.
   Value& get_mutable() {
     if (!node_ || is_shared()) [[unlikely]] {
@@ -29,6 +33,7 @@ class CopyOnWrite {
  private:
   struct Node : boost::intrusive_ref_counter<Node> {
     explicit Node(const Value& initial_value) : value(initial_value) {}
+    explicit Node(Value&& initial_value) : value(std::move(initial_value)) {}
     Value value;
   };
 

@@ -15,6 +15,8 @@ class VmIdSet {
     return id.get_value() < bits_->size() && bits_->test(id.get_value());
   }
 
+  bool empty() const { return bits_->none(); }
+
   void set_membership(VmId id, bool is_member) {
     if (contains(id) == is_member) {
       return;

@@ -260,7 +260,7 @@ bool release_images(VmDisks& disks, const std::set<std::string>& sources) {
 void update_disk_records(StateData& data, const Vm& vm, const DiskEvents& events) {
   const VmDefinitions& definitions = data.definition_index.get_definitions(vm.id);
   const VmDisks& stored = data.disk_table.get_disks(vm.id);
-  if (events == DiskEvents() || (!definitions.current.spec && stored.vm() == 0)) {
+  if (events == DiskEvents() || (!definitions.has_libvirt_xml() && stored.vm() == 0)) {
     return;
   }
   VmDisks disks = stored;

@@ -76,13 +76,12 @@ Status check_disk(const ClusterState& state, const VmDisks& disks, const Definit
 }  // namespace
 
 Result<std::set<std::string>> check_disk_replacement(const ClusterState& state, const Vm* vm,
-                                                     const cluster_pb::VmSpec& spec,
-                                                     const DefinitionSummary& summary,
-                                                     bool replace_disks) {
+                                                     const StoredSpec& spec, bool replace_disks) {
   if (!state.has_feature_version(3) || spec.libvirt_xml().empty() ||
-      (vm != nullptr && have_equal_domains(spec, vm->get_latest_spec()))) {
+      (vm != nullptr && spec.has_equal_domain(vm->get_latest_spec()))) {
     return std::set<std::string>();
   }
+  const DefinitionSummary& summary = *spec.get_summary();
   const VmId id = vm != nullptr ? vm->id : VmId();
   const VmDisks& disks = state.get_data().disk_table.get_disks(id);
   for (const WritableDisk& claim : summary.claims) {
@@ -144,9 +143,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ConfirmDisks& c
   const VmId id = (*vm)->id;
   return transaction.apply_atomically([&] {
     transaction.update_vm(id, [](Vm& changed) {
-      const auto spec = std::make_shared<cluster_pb::VmSpec>(*changed.spec);
-      spec->set_libvirt_xml(remove_switch_records(spec->libvirt_xml()));
-      changed.spec = spec;
+      changed.spec = changed.spec->replace_xml(remove_switch_records(changed.spec->libvirt_xml()));
     });
     VmDisks disks = state.get_data().disk_table.get_disks(id);
     std::set<std::string> sources;

@@ -13,9 +13,7 @@ namespace qfence {
 // images that need the operator's confirmation, or fails if there is one without replace_disks.
 // `summary` is that of `spec`. Below feature version 3 it checks nothing.
 Result<std::set<std::string>> check_disk_replacement(const ClusterState& state, const Vm* vm,
-                                                     const cluster_pb::VmSpec& spec,
-                                                     const DefinitionSummary& summary,
-                                                     bool replace_disks);
+                                                     const StoredSpec& spec, bool replace_disks);
 
 // Sets Image::confirmed_generation of each of `sources`, which the VM's definitions must name.
 void confirm_images(StateData& data, VmId vm, const std::set<std::string>& sources);

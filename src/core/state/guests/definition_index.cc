@@ -16,20 +16,23 @@ WritableDiskSet VmDefinitions::collect_writable_disks() const {
   return disks;
 }
 
-void DefinitionIndex::index_vm(const Vm& vm, std::span<const SummarizedSpec> candidates) {
-  if (vm.spec->libvirt_xml().empty() && vm.get_latest_spec().libvirt_xml().empty()) {
+void DefinitionIndex::index_vm(const Vm& vm) {
+  const SummaryPointer& current = vm.spec->get_summary();
+  const SummaryPointer& latest = vm.get_latest_spec().get_summary();
+  VmDefinitions definitions{{current}, {latest}};
+  if (!definitions.has_libvirt_xml()) {
     erase_vm(vm.id);
     return;
   }
-  SummarizedSpec current = summarize_spec(vm.id, vm.spec, candidates);
-  SummarizedSpec latest =
-      vm.pending_spec ? summarize_spec(vm.id, vm.pending_spec, candidates) : current;
-  replace_uuid(vm.id, latest.summary->uuid);
-  definitions_.get_mutable(vm.id.get_value()) = {std::move(current), std::move(latest)};
+  replace_uuid(vm.id, latest->uuid);
+  outdated_vms_.set_membership(
+      vm.id, std::min(current->parser_version, latest->parser_version) < kSummaryParserVersion);
+  definitions_.get_mutable(vm.id.get_value()) = std::move(definitions);
 }
 
 void DefinitionIndex::erase_vm(VmId id) {
   replace_uuid(id, "");
+  outdated_vms_.set_membership(id, false);
   definitions_.erase(id.get_value());
 }
 
@@ -50,24 +53,8 @@ void DefinitionIndex::replace_uuid(VmId id, const std::string& uuid) {
   }
 }
 
-SummarizedSpec DefinitionIndex::summarize_spec(VmId id,
-                                               std::shared_ptr<const cluster_pb::VmSpec> spec,
-                                               std::span<const SummarizedSpec> candidates) const {
-  const VmDefinitions& known = get_definitions(id);
-  for (const std::span specs :
-       {candidates, std::span(&known.latest, 1), std::span(&known.current, 1)}) {
-    for (const SummarizedSpec& other : specs) {
-      if (other.describes(*spec)) {
-        return {std::move(spec), other.summary};
-      }
-    }
-  }
-  SummaryPointer summary = summarize_definition(*spec);
-  return {std::move(spec), std::move(summary)};
-}
-
 const VmDefinitions& DefinitionIndex::get_definitions(VmId id) const {
-  static const SummarizedSpec stand_in{.summary = summarize_definition({})};
+  static const IndexedDefinition stand_in{summarize_definition({})};
   static const VmDefinitions stand_in_definitions{stand_in, stand_in};
   const VmDefinitions* definitions = definitions_.find(id.get_value());
   return definitions != nullptr ? *definitions : stand_in_definitions;

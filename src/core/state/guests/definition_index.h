@@ -1,37 +1,41 @@
 #pragma once
 
 #include <set>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "core/state/containers/chunked_map.h"
+#include "core/state/containers/vm_id_set.h"
 #include "core/state/guests/definition_summary.h"
 #include "core/state/vm.h"
 
 namespace qfence {
 
-struct VmDefinitions {
-  SummarizedSpec current;  // Of Vm::spec.
-  SummarizedSpec latest;   // Of Vm::get_latest_spec().
+struct IndexedDefinition {
+  SummaryPointer summary;
+};
 
+struct VmDefinitions {
+  IndexedDefinition current;  // Of Vm::spec.
+  IndexedDefinition latest;   // Of Vm::get_latest_spec().
+
+  bool has_libvirt_xml() const {
+    return !current.summary->uuid.empty() || !latest.summary->uuid.empty();
+  }
   // Each returns the union over both definitions.
   WritableDiskSet collect_claims() const;
   WritableDiskSet collect_writable_disks() const;
 };
 
-// The summaries of each VM's definitions. No snapshot holds them.
+// The summaries of each VM's specs.
 class DefinitionIndex {
  public:
-  // Replaces what is known about `vm`. It parses only a definition that neither the VM's previous
-  // ones nor `candidates` describe.
-  void index_vm(const Vm& vm, std::span<const SummarizedSpec> candidates = {});
+  // Replaces what is known about `vm`.
+  void index_vm(const Vm& vm);
   void erase_vm(VmId id);
-  // Parses `spec` unless a definition of VM `id` or one of `candidates` describes it.
-  SummarizedSpec summarize_spec(VmId id, std::shared_ptr<const cluster_pb::VmSpec> spec,
-                                std::span<const SummarizedSpec> candidates = {}) const;
+  // The VMs that have a summary from below kSummaryParserVersion.
+  const VmIdSet& get_outdated_vms() const { return outdated_vms_; }
 
-  // For a stand-in VM, the summaries are set and the specs are null.
   const VmDefinitions& get_definitions(VmId id) const;
   const DefinitionSummary& get_current_summary(VmId id) const {
     return *get_definitions(id).current.summary;
@@ -70,6 +74,7 @@ class DefinitionIndex {
 
   ChunkedTable<VmDefinitions> definitions_;  // By VM id. Omits a VM without libvirt_xml.
   ChunkedMap<std::set<VmId>> vms_by_uuid_;
+  VmIdSet outdated_vms_;
 };
 
 }  // namespace qfence

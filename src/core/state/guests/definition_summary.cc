@@ -100,8 +100,8 @@ std::vector<DiskSummary> list_disk_summaries(const cluster_pb::VmSpec& spec,
   return disks;
 }
 
-void summarize_disks(const cluster_pb::VmSpec& spec, const pugi::xml_document& document,
-                     DefinitionSummary& summary) {
+void summarize_disks(const cluster_pb::VmSpec& spec, const std::string& xml,
+                     const pugi::xml_document& document, DefinitionSummary& summary) {
   summary.disks = list_disk_summaries(spec, document);
   summary.images = list_disk_images(document, spec.name(), false);
   summary.claims =
@@ -112,22 +112,20 @@ void summarize_disks(const cluster_pb::VmSpec& spec, const pugi::xml_document& d
   for (const WritableDisk& claim : summary.claims) {
     // As in 0.6.0, a protocol that is spelled with character references names no export.
     if (claim.identity.starts_with(kExportPrefix) &&
-        claim.identity.find('@') == std::string::npos &&
-        spec.libvirt_xml().find("nbd") != std::string::npos) {
+        claim.identity.find('@') == std::string::npos && xml.find("nbd") != std::string::npos) {
       (claim.is_shareable ? summary.server_exports : summary.shard_exports)
           .push_back(claim.identity.substr(kExportPrefix.size()));
     }
   }
 }
 
-std::string describe_refusal(const cluster_pb::VmSpec& spec, const pugi::xml_document& document,
-                             bool is_well_formed) {
+std::string describe_refusal(const cluster_pb::VmSpec& spec, const std::string& xml,
+                             const pugi::xml_document& document, bool is_well_formed) {
   const DefinitionContext context = get_definition_context(spec);
-  if (is_well_formed && document.child("domain") &&
-      check_document(spec.libvirt_xml(), document, context)) {
+  if (is_well_formed && document.child("domain") && check_document(xml, document, context)) {
     return {};
   }
-  const Result<CheckedDefinition> checked = check_definition(spec.libvirt_xml(), context);
+  const Result<CheckedDefinition> checked = check_definition(xml, context);
   return checked ? "" : sanitize_text(checked.error().message);
 }
 
@@ -152,8 +150,7 @@ bool is_server_export_claim(const WritableDisk& claim) {
   return claim.is_shareable && !get_shard_export(claim.identity).empty();
 }
 
-SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec) {
-  const std::string& xml = spec.libvirt_xml();
+SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec, const std::string& xml) {
   if (xml.empty()) {
     static const DefinitionSummary stand_in_summary;
     return {SummaryPointer(), &stand_in_summary};
@@ -171,24 +168,17 @@ SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec) {
     result = document.load_string(xml.c_str());
   }
   if (result) {
-    summarize_disks(spec, document, *summary);
+    summarize_disks(spec, xml, document, *summary);
     summary->has_state_outside_disks = has_state_outside_disks(document);
   }
   summary->uuid = get_start_uuid(document, spec.name());
-  summary->refusal = describe_refusal(spec, document, result);
+  summary->refusal = describe_refusal(spec, xml, document, result);
   summary->backing_offers = list_backing_offers(document);
   summary->has_default_tpm = has_default_tpm(document);
   summary->has_secondary_storage = has_secondary_storage(document);
   summary->storage_profile = derive_storage_profile(
       spec, document, result, summary->has_state_outside_disks || summary->has_secondary_storage);
   return summary;
-}
-
-bool have_equal_domains(const cluster_pb::VmSpec& left, const cluster_pb::VmSpec& right) {
-  return left.name() == right.name() && left.memory_mib() == right.memory_mib() &&
-         left.vcpus() == right.vcpus() &&
-         left.storage_enforces_epochs() == right.storage_enforces_epochs() &&
-         left.libvirt_xml() == right.libvirt_xml();
 }
 
 }  // namespace qfence

@@ -1,6 +1,7 @@
 #pragma once
 
-// The one place where the state reads a stored libvirt_xml for its indexes.
+// The one place where the state reads a stored libvirt_xml for its indexes. From feature version 3,
+// only the leader does so, and the summary is replicated with the XML.
 
 #include <memory>
 #include <set>
@@ -8,13 +9,17 @@
 #include <vector>
 
 #include "core/state/guests/storage_profile.h"
-#include "core/state/records.pb.h"
+#include "core/state/guests/stored_spec.h"
 #include "formats/domain_xml/definition.h"
 #include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/resource_pools.h"
 #include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
+
+// Raise it whenever any XML gets another summary. Every replica keeps using the stored summary,
+// whatever its own version, until a leader with a higher one replaces it (RefreshSummaries).
+inline constexpr std::uint32_t kSummaryParserVersion = 1;
 
 using WritableDiskSet = std::set<WritableDisk>;
 
@@ -37,6 +42,7 @@ struct DiskSummary {
 
 // What follows from a libvirt_xml and its DefinitionContext.
 struct DefinitionSummary {
+  std::uint32_t parser_version = kSummaryParserVersion;
   std::string uuid;     // Of get_start_uuid().
   std::string refusal;  // Of check_definition(); empty if it succeeds.
   std::vector<std::string> required_offers;
@@ -62,25 +68,15 @@ struct DefinitionSummary {
   // Returns null if no disk has that top image.
   const DiskSummary* find_disk(std::string_view top_image) const;
 };
-using SummaryPointer = std::shared_ptr<const DefinitionSummary>;
 
 // Whether `claim` only reserves the name of an export that the VM writes on a named server.
 bool is_server_export_claim(const WritableDisk& claim);
 
-// Parses libvirt_xml once. All stand-in VMs share one summary.
-SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec);
-
-// Whether the two agree in all that a summary depends on, which is what an instance keeps.
-bool have_equal_domains(const cluster_pb::VmSpec& left, const cluster_pb::VmSpec& right);
-
-struct SummarizedSpec {
-  std::shared_ptr<const cluster_pb::VmSpec> spec;  // Null if there is none.
-  SummaryPointer summary;
-
-  // Whether `summary` is also that of `other`.
-  bool describes(const cluster_pb::VmSpec& other) const {
-    return spec && (spec.get() == &other || have_equal_domains(*spec, other));
-  }
-};
+// Parses `xml` once, and reads only the DefinitionContext of `spec`. All stand-in VMs share one
+// summary.
+SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec, const std::string& xml);
+inline SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec) {
+  return summarize_definition(spec, spec.libvirt_xml());
+}
 
 }  // namespace qfence

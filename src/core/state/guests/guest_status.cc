@@ -31,20 +31,13 @@ cluster_pb::GuestStatus& get_mutable_guest_status(Vm& vm) {
   return status;
 }
 
-std::shared_ptr<const cluster_pb::VmSpec> replace_xml(const cluster_pb::VmSpec& spec,
-                                                      const std::string& xml) {
-  auto changed = std::make_shared<cluster_pb::VmSpec>(spec);
-  changed->set_libvirt_xml(xml);
-  return changed;
-}
-
 // latest_xml is that of Vm::get_latest_spec().
 void store_xml(Transaction& transaction, VmId id, const std::string& xml,
                const std::string& latest_xml) {
   transaction.update_vm(id, [&](Vm& vm) {
-    vm.spec = replace_xml(*vm.spec, xml);
+    vm.spec = vm.spec->replace_xml(xml, {vm.pending_spec.get()});
     if (vm.pending_spec) {
-      vm.pending_spec = replace_xml(*vm.pending_spec, latest_xml);
+      vm.pending_spec = vm.pending_spec->replace_xml(latest_xml, {vm.spec.get()});
     }
   });
   pin_local_disk(transaction.get_state(), transaction.get_data().vms.get_mutable(id.get_value()));
@@ -215,7 +208,8 @@ Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm
   QFENCE_RETURN_IF_ERROR(check_xml_size(
       follow_devices(vm.get_latest_spec().libvirt_xml(), stored_xml, devices, rules)));
   const cluster_pb::VmDisks& disks = state.get_data().disk_table.get_disks(vm.id);
-  for (const WritableDisk& disk : collect_disk_images(*replace_xml(*vm.spec, xml))) {
+  const SummaryPointer summary = summarize_definition(vm.spec->get_fields(), xml);
+  for (const WritableDisk& disk : summary->claims) {
     // The guest may already be paused on an image that the VM has claimed.
     if (const cluster_pb::Image* image = find_image(disks, disk.identity);
         image != nullptr && image->is_job_target()) {

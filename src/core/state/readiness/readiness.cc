@@ -24,7 +24,7 @@ void record_boot_duration(Vm& vm, std::int64_t duration_ms) {
 }
 
 // The readiness of a guest whose host has reported nothing about its current check.
-Readiness get_initial_readiness(const cluster_pb::VmSpec& spec, bool is_booting) {
+Readiness get_initial_readiness(const StoredSpec& spec, bool is_booting) {
   if (spec.libvirt_xml().empty() && spec.ready_check().empty() && !has_stand_in_boot(spec)) {
     return Readiness::kReady;
   }
@@ -33,11 +33,11 @@ Readiness get_initial_readiness(const cluster_pb::VmSpec& spec, bool is_booting)
 
 }  // namespace
 
-bool has_readiness(const cluster_pb::VmSpec& spec) {
+bool has_readiness(const StoredSpec& spec) {
   return !spec.ready_check().empty() || spec.libvirt_xml().empty();
 }
 
-bool has_stand_in_boot(const cluster_pb::VmSpec& spec) {
+bool has_stand_in_boot(const StoredSpec& spec) {
   return spec.libvirt_xml().empty() && spec.boot_ms() > 0;
 }
 

@@ -15,9 +15,9 @@ inline constexpr std::int64_t kBootAdmissionDeadlineMs = 110'000;
 inline constexpr std::size_t kBootHistoryCapacity = 5;
 
 // Whether a VM of this definition becomes ready: it has a ready_check, or is a stand-in.
-bool has_readiness(const cluster_pb::VmSpec& spec);
+bool has_readiness(const StoredSpec& spec);
 // Whether it is a stand-in that is ready only once its driver sets the attribute "booted".
-bool has_stand_in_boot(const cluster_pb::VmSpec& spec);
+bool has_stand_in_boot(const StoredSpec& spec);
 
 inline bool is_guest_running(const Vm& vm) {
   return vm.state == VmState::kRunning || vm.state == VmState::kMigrating;
@@ -38,7 +38,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportReadiness
 
 // What a VM was before an update.
 struct PreviousBoot {
-  const cluster_pb::VmSpec& spec;
+  const StoredSpec& spec;
   std::int64_t running_since_ms = 0;
   InstanceOrigin origin = InstanceOrigin::kLaunch;
 };

@@ -88,8 +88,8 @@ Status validate_readiness_fields(const cluster_pb::VmSpec& spec) {
                                      : Status();
 }
 
-Status validate_check_support(const cluster_pb::VmSpec& spec) {
-  if (spec.libvirt_xml().empty() && spec.ready_check().starts_with("exec:")) {
+Status validate_stand_in_check(const cluster_pb::VmSpec& spec) {
+  if (spec.ready_check().starts_with("exec:")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "ready_check \"{}\" needs libvirt_xml: a stand-in VM runs no command",
                       sanitize_text(spec.ready_check()));

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "core/state/records.pb.h"
+#include "core/state/guests/stored_spec.h"
 
 namespace qfence {
 
@@ -23,14 +23,14 @@ struct ReadyCheck {
 Result<ReadyCheck> parse_ready_check(std::string_view text);
 // Checks ready_check and ready_timeout_ms, each by itself.
 Status validate_readiness_fields(const cluster_pb::VmSpec& spec);
-// Refuses a check that this kind of VM can never pass.
-Status validate_check_support(const cluster_pb::VmSpec& spec);
+// Refuses a check that a stand-in VM can never pass.
+Status validate_stand_in_check(const cluster_pb::VmSpec& spec);
 
-inline bool has_agent_check(const cluster_pb::VmSpec& spec) {
+inline bool has_agent_check(const StoredSpec& spec) {
   return spec.ready_check() == "agent" || spec.ready_check().starts_with("exec:");
 }
 
-inline std::int64_t get_ready_timeout_ms(const cluster_pb::VmSpec& spec) {
+inline std::int64_t get_ready_timeout_ms(const StoredSpec& spec) {
   if (spec.has_ready_timeout_ms()) {
     return spec.ready_timeout_ms();
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -211,6 +212,22 @@ std::uint32_t RuleSet::get_effective_priority(const Vm& vm) const {
   return entry != inherited_priorities.end() ? entry->second : vm.spec->priority();
 }
 
+bool RuleSet::is_affected_by(const Vm* vm, const StoredSpec& spec) const {
+  const auto select_named_tags =
+      std::views::filter([this](const std::string& tag) { return tags.contains(tag); });
+  if (vm == nullptr) {
+    return !(spec.tags() | select_named_tags).empty();
+  }
+  const auto is_order = [&](std::uint32_t index) {
+    return rules[index].definition.kind() == Rule::START_AFTER;
+  };
+  return !std::ranges::equal(vm->spec->tags() | select_named_tags,
+                             spec.tags() | select_named_tags) ||
+         (vm->spec->priority() != spec.priority() &&
+          (inherited_priorities.contains(vm->id) ||
+           std::ranges::any_of(get_rule_indexes(vm->id), is_order)));
+}
+
 Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
   std::ranges::sort(rules, {}, &Rule::name);
   const VmsByTag vms_by_tag = index_tags(data, rules);
@@ -222,6 +239,8 @@ Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
     QFENCE_RETURN_IF_ERROR(after);
     QFENCE_RETURN_IF_ERROR(add_tagged_vms(vms_by_tag, rule, false, *vms));
     QFENCE_RETURN_IF_ERROR(add_tagged_vms(vms_by_tag, rule, true, *after));
+    rule_set.tags.insert(rule.tags().begin(), rule.tags().end());
+    rule_set.tags.insert(rule.after_tags().begin(), rule.after_tags().end());
     for (const VmId vm : *vms) {
       rule_set.rule_indexes[vm].push_back(rule_set.rules.size());
     }

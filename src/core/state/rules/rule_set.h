@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <span>
+#include <string>
 #include <unordered_map>
 #include <vector>
 
@@ -28,6 +30,7 @@ struct RuleSet {
   std::unordered_map<VmId, std::uint32_t> affinity_group_indexes;
   // For each VM that others start after: the highest priority among it and its dependents.
   std::unordered_map<VmId, std::uint32_t> inherited_priorities;
+  std::set<std::string> tags;  // All that a rule names.
 
   const ResolvedRule* find_rule(const std::string& name) const;
   std::span<const std::uint32_t> get_rule_indexes(VmId vm) const;
@@ -41,6 +44,9 @@ struct RuleSet {
   // The VMs that `vm` directly starts after.
   std::vector<VmId> list_dependencies(VmId vm) const;
   std::uint32_t get_effective_priority(const Vm& vm) const;
+  // Whether build_rule_set() can have another result once `vm`, which is null if it is new, has
+  // `spec`.
+  bool is_affected_by(const Vm* vm, const StoredSpec& spec) const;
 };
 
 inline bool is_anti_affinity_rule(const cluster_pb::Rule& rule) {
