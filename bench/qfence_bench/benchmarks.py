@@ -14,8 +14,10 @@ from qfence_lab.scenario import DEFAULT_LEASE_MS
 from qfence_lab.schema import Table
 
 from .boot_storm import measure_boot_storm, measure_mixed_boot_storm, measure_qemu_boot_storm
+from .definitions import generate_fleet_rules
 from .failover import measure_failover, measure_fault_mix
 from .stages import measure_stages
+from .stored_data import measure_large_state, measure_small_state
 from .trial import FAST_LEASE_MS, Measurement, PromiseViolation, Trial
 
 P99_OVERHEAD = "overhead, p99"
@@ -66,6 +68,16 @@ def measure_requests(trial: Trial) -> Iterator[Measurement]:
         # A backlog of more than one second is still unanswered at the end, and counts as failed.
         with trial.run_events(events, LOAD_DURATION_S + 1) as evidence:
             yield from _summarize_load(evidence, rate_per_s, LOAD_DURATION_S, target_ms or None)
+
+
+def measure_admission(trial: Trial) -> Iterator[Measurement]:
+    """500 requests/s with admission control, and a rule for every five VMs"""
+    document = trial.make_document()
+    document["cluster"]["admission_control"] = True
+    document |= {"rules": list(generate_fleet_rules(document)), "duration_s": LOAD_DURATION_S + 3,
+                 "events": [make_event(2, "load", rate_per_s=500, zipf=1.1, for_s=LOAD_DURATION_S)]}
+    with trial.run_document(document) as evidence:
+        yield from _summarize_load(evidence, 500, LOAD_DURATION_S, 25)
 
 
 def measure_election(trial: Trial) -> Iterator[Measurement]:
@@ -179,6 +191,9 @@ BENCHMARKS: dict[str, Callable[[Trial], Iterator[Measurement]]] = {
     "planning": measure_planning,
     "idle": measure_idle_cost,
     "requests": measure_requests,
+    "admission": measure_admission,
+    "small-state": measure_small_state,
+    "large-state": measure_large_state,
     "election": measure_election,
     "blackout": measure_blackout,
     "delay": measure_delay,
