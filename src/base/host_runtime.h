@@ -50,6 +50,7 @@ struct WatchdogStatus {
   std::string device_error;  // Why keepalives fail. The watchdog accepts no lease meanwhile.
   Duration min_lease{};  // Set by the daemon: the shortest lease that the device permits, or zero.
   ShortLeaseStatus short_lease;
+  std::string version = "0.6.0";  // The watchdog's release. That one sends none.
 
   bool operator==(const WatchdogStatus&) const = default;
 };

@@ -24,13 +24,13 @@ std::vector<CommandGroup> get_command_groups() {
 std::vector<Command> get_all_commands() {
   std::vector<Command> commands;
   for (const auto get_commands : {
-           get_status_commands,        get_vm_commands,      get_readiness_commands,
-           get_inventory_commands,     get_host_commands,    get_maintenance_commands,
-           get_failover_commands,      get_rule_commands,    get_disk_commands,
-           get_datastore_commands,     get_cluster_commands, get_backup_commands,
-           get_webhook_commands,       get_token_commands,   get_incident_commands,
-           get_event_commands,         get_setup_commands,   get_lab_commands,
-           get_documentation_commands,
+           get_status_commands,    get_vm_commands,       get_readiness_commands,
+           get_inventory_commands, get_host_commands,     get_maintenance_commands,
+           get_roll_commands,      get_shutdown_commands, get_failover_commands,
+           get_rule_commands,      get_disk_commands,     get_datastore_commands,
+           get_cluster_commands,   get_backup_commands,   get_webhook_commands,
+           get_token_commands,     get_incident_commands, get_event_commands,
+           get_setup_commands,     get_lab_commands,      get_documentation_commands,
        }) {
     std::ranges::move(get_commands(), std::back_inserter(commands));
   }

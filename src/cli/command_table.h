@@ -17,6 +17,8 @@ std::vector<Command> get_readiness_commands();
 std::vector<Command> get_inventory_commands();
 std::vector<Command> get_host_commands();
 std::vector<Command> get_maintenance_commands();
+std::vector<Command> get_roll_commands();
+std::vector<Command> get_shutdown_commands();
 std::vector<Command> get_failover_commands();
 std::vector<Command> get_rule_commands();
 std::vector<Command> get_disk_commands();

@@ -54,6 +54,12 @@ Column make_usage_column(std::string title, const std::string& key,
           }};
 }
 
+// A daemon of 0.6.0 sends no version.
+Column make_version_column(std::string title, const std::string& key) {
+  return {std::move(title),
+          [=](const Json& host) { return format_value(host.value(key, Json())); }};
+}
+
 Status list_hosts(Invocation& invocation) {
   const std::string query = make_query(invocation, {"state", "silent", "rack", "search", "limit"});
   return print_resource(invocation, "/v1/hosts" + query, [](const Json& response) {
@@ -67,6 +73,8 @@ Status list_hosts(Invocation& invocation) {
                          {"SLACK", "lease_slack_ms", format_duration},
                          {"FAILOVER", "failover", format_host_failover},
                          {"LINKS", format_links},
+                         make_version_column("DAEMON", "daemon_version"),
+                         make_version_column("WATCHDOG", "watchdog_version"),
                          {"NOTES", format_host_notes}});
   });
 }

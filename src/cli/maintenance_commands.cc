@@ -154,7 +154,9 @@ Result<DrainSubjects> fetch_drain_subjects(Invocation& invocation) {
 
 // A drain is complete when the hosts are empty and the VMs that were on them run elsewhere.
 Status drain_hosts(Invocation& invocation) {
-  Change change = make_drain_change(invocation, "drain", Json::object());
+  Change change = make_drain_change(
+      invocation, "drain",
+      invocation.has_argument("--force") ? Json{{"force", true}} : Json::object());
   if (invocation.has_argument("--wait")) {
     const auto subjects = fetch_drain_subjects(invocation);
     QFENCE_RETURN_IF_ERROR(subjects);
@@ -319,7 +321,11 @@ std::vector<Command> get_maintenance_commands() {
   const Parameter names{"NAME", Arity::kOneOrMore, "Hosts or racks"};
   return {
       {"host", "drain", "Move all VMs off hosts or racks and keep them empty, also across a reboot",
-       make_change_parameters({names}), drain_hosts},
+       make_change_parameters(
+           {names,
+            {"--force", Arity::kFlag,
+             "Drain although VMs cannot move, or the majority needs the hosts"}}),
+       drain_hosts},
       {"host", "undrain", "Let drained, quarantined or retired hosts run VMs again",
        make_change_parameters(
            {names, {"--restore", Arity::kFlag, "Bring back the VMs that the drain moved"}}),

@@ -17,7 +17,6 @@ namespace qfence::cli {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr std::uint64_t kDefaultWaitTimeoutSeconds = 600;
 constexpr std::size_t kMaxKeyLength = 100;
 
 Result<std::string> get_idempotency_key(const Invocation& invocation) {
@@ -228,8 +227,9 @@ Result<Json> send_change(Invocation& invocation, const Change& change) {
   return response;
 }
 
-Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe) {
-  const auto timeout_s = invocation.get_integer("--wait-timeout-s", kDefaultWaitTimeoutSeconds);
+Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe,
+                           std::uint64_t default_timeout_s) {
+  const auto timeout_s = invocation.get_integer("--wait-timeout-s", default_timeout_s);
   QFENCE_RETURN_IF_ERROR(timeout_s);
   const MonotonicTime start_time = read_monotonic_time();
   std::string last_description;

@@ -13,6 +13,8 @@
 
 namespace qfence::cli {
 
+constexpr std::uint64_t kDefaultWaitTimeoutSeconds = 600;
+
 using Formatter = std::function<std::string(const Json& response)>;
 
 // Appends --stale.
@@ -63,7 +65,8 @@ std::vector<Parameter> make_start_parameters(std::vector<Parameter> parameters =
 // Sends the change and prints nothing.
 Result<Json> send_change(Invocation& invocation, const Change& change);
 // Polls `probe` and prints its progress on standard error. It outlasts a loss of quorum.
-Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe);
+Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe,
+                           std::uint64_t default_timeout_s = kDefaultWaitTimeoutSeconds);
 // Prints the response and applies --wait.
 Status report_response(Invocation& invocation, const Change& change, const Json& response);
 // Sends the change, and reports its response.

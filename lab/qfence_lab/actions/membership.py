@@ -64,8 +64,9 @@ async def _remove_host(cluster: Cluster, fault: Fault, host: Host) -> Table:
     path = f"/v1/hosts/{host.name}"
     deadline_s = time.monotonic() + REMOVAL_TIMEOUT_S
     while True:  # Each step is refused until the previous one has taken effect.
-        for method, suffix in (("POST", "/drain"), ("POST", "/retire"), ("DELETE", "")):
-            row = await send_operation(cluster, fault, Exchange(method, path + suffix))
+        for exchange in (Exchange("POST", f"{path}/drain", {"force": True}),
+                         Exchange("POST", f"{path}/retire"), Exchange("DELETE", path)):
+            row = await send_operation(cluster, fault, exchange)
         if row.get("error") in (None, "not_found") or time.monotonic() > deadline_s:
             return row
         await asyncio.sleep(1)

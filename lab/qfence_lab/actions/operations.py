@@ -6,7 +6,8 @@ from ..cluster import Cluster
 from ..http_client import Exchange
 from ..operator_client import send_recorded
 from ..scenario_parser import SETTING_FIELDS
-from ..schema import Field, Table, expect_choice, parse_any_table, parse_api_path, parse_name
+from ..schema import (Field, Table, expect_choice, parse_any_table, parse_api_path, parse_boolean,
+                      parse_name)
 from . import HOSTS_FIELD, VIA_FIELD, Fault, register_action
 from .vm_requests import choose_via
 
@@ -20,12 +21,13 @@ API_FIELDS = CLUSTER_FIELDS | {
 }
 
 
-@register_action("drain", HOST_FIELDS)
+@register_action("drain", HOST_FIELDS | {"force": Field(parse_boolean, True)})
 @register_action("undrain", HOST_FIELDS)
 @register_action("confirm_off", HOST_FIELDS)
 async def change_hosts(cluster: Cluster, fault: Fault) -> None:
     verb = fault.row["action"].replace("_", "-")
-    _start_operations(cluster, fault, [Exchange("POST", f"/v1/hosts/{host.name}/{verb}")
+    body = {"force": True} if fault.row.get("force") else None
+    _start_operations(cluster, fault, [Exchange("POST", f"/v1/hosts/{host.name}/{verb}", body)
                                        for host in fault.hosts])
 
 

@@ -209,6 +209,12 @@ WatchdogPolicy HostAgent::make_policy(const ClusterState& state,
 std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const ClusterState& state,
                                                                      const Host& host) const {
   std::vector<cluster_pb::Command> commands;
+  const auto add_versions = [&](auto& command) {
+    if (state.has_feature_version(3)) {
+      command.mutable_versions()->set_daemon(QFENCE_VERSION);
+      command.mutable_versions()->set_watchdog(watchdog_.version);
+    }
+  };
   const bool is_unbound =
       watchdog_.phase == WatchdogPhase::kUnbound && watchdog_.join_token != host.join_token;
   // Sent before the previous incarnation is fenced, so that the leader can commit both together.
@@ -220,6 +226,7 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
     join.set_memory_mib(capacity_.memory_mib);
     join.set_vcpus(capacity_.vcpus);
     join.set_last_fence_reason(watchdog_.last_fence_reason);
+    add_versions(join);
   }
   const std::uint64_t generation = state.get_arm_generation();
   const bool is_online = is_bound_to(host) && host.state == HostState::kOnline;
@@ -237,12 +244,17 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
     identify_host(commands.emplace_back().mutable_report_storage(), host)
         .set_is_reachable(has_storage_);
   }
-  if (is_online && (host.is_hypervisor_unresponsive == hypervisor_.is_responsive ||
-                    (*host.offers != hypervisor_.offers &&
-                     *host.offers != merge_local_offers(state, host.id, hypervisor_.offers)))) {
+  const bool has_new_version =
+      state.has_feature_version(3) &&
+      (*host.daemon_version != QFENCE_VERSION || *host.watchdog_version != watchdog_.version);
+  if (is_online &&
+      (host.is_hypervisor_unresponsive == hypervisor_.is_responsive || has_new_version ||
+       (*host.offers != hypervisor_.offers &&
+        *host.offers != merge_local_offers(state, host.id, hypervisor_.offers)))) {
     auto& report = identify_host(commands.emplace_back().mutable_report_hypervisor(), host);
     report.set_is_responsive(hypervisor_.is_responsive);
     report.mutable_offers()->Assign(hypervisor_.offers.begin(), hypervisor_.offers.end());
+    add_versions(report);
   }
   if (is_online && host.is_leaving != is_shutting_down_) {
     identify_host(commands.emplace_back().mutable_leave(), host).set_cancel(!is_shutting_down_);

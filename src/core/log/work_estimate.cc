@@ -37,7 +37,7 @@ std::size_t estimate_command_work(const ClusterState& state, const cluster_pb::C
         command.has_remove_rule() || command.has_set_host()));
   work_bytes += resolves_rules ? kRuleWorkBytes * rule_count : 0;
   if (resolves_rules || matches_every_disk(command) || command.has_drain_host() ||
-      command.has_undrain_host()) {
+      command.has_undrain_host() || command.has_start_roll() || command.has_change_roll()) {
     work_bytes += kVmVisitWorkBytes * vm_count;
   }
   return work_bytes;
@@ -47,7 +47,7 @@ std::size_t estimate_command_work(const ClusterState& state, const cluster_pb::C
 
 bool may_edit_every_vm(const cluster_pb::Command& command) {
   const auto& names = command.change_vms().vms();
-  return command.apply_vms().prune() ||
+  return command.apply_vms().prune() || command.has_start_vms() ||
          (command.has_change_vms() &&
           (names.empty() || std::ranges::any_of(names, is_name_pattern)));
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "core/placement/drain_check.h"
 #include "core/placement/headroom_loss.h"
 #include "core/placement/queue.h"
 #include "core/placement/rule_satisfiability.h"
@@ -217,11 +218,16 @@ bool can_reduce_headroom(const ClusterState& state, const Command& command) {
                  : command.change_vms().action() != cluster_pb::ChangeVms::REMOVE;
     case Command::kUndrainHost:
       return command.undrain_host().restore();
+    case Command::kChangeRoll:
+      return command.change_roll().action() == cluster_pb::ChangeRoll::DRAIN;
     case Command::kRebalance:
       return command.rebalance().mode() != cluster_pb::Rebalance::OFF;
     case Command::kUpdateSettings:  // Only these settings change which VMs get a host.
       return command.update_settings().settings().preemption() ||
              command.update_settings().settings().max_migrations_per_cluster() > 0;
+    case Command::kStartVms:  // It only returns to the earlier load.
+    case Command::kStopVms:
+    case Command::kStartRoll:
     case Command::kRemoveVm:
     case Command::kReleaseVm:
     case Command::kRemoveRule:
@@ -257,7 +263,7 @@ bool has_free_capacity(const ClusterState& state, const cluster_pb::VmSpec& spec
 }
 
 bool is_admission_check_needed(const ClusterState& state, const Command& command) {
-  return can_change_rules(state, command) ||
+  return can_change_rules(state, command) || is_drain_check_needed(state, command) ||
          (state.get_settings().admission_control() && can_reduce_headroom(state, command));
 }
 
@@ -288,6 +294,7 @@ Status check_admission(const ClusterState& state, const HostHealth& health,
 Status check_admission(const ClusterState& state, const HostHealth& health, const Command& command,
                        VmConstraintCache& cache) {
   QFENCE_RETURN_IF_ERROR(check_rules(state, command));
+  QFENCE_RETURN_IF_ERROR(check_drain(state, health, command));
   const cluster_pb::Settings& settings = command.update_settings().settings();
   if (!state.get_settings().admission_control() ||
       (settings.has_admission_control() && !settings.admission_control())) {

@@ -29,9 +29,9 @@ Status predict_status(ClusterState state, const HostHealth& health, cluster_pb::
 // VMs without a host.
 Warnings list_request_warnings(const ClusterState& state, const HostHealth& health,
                                const cluster_pb::Command& command);
-// Returns kConflict for rules that contradict each other in combination. With admission control,
-// returns kNoCapacity if the command would create or enlarge a shortfall, unless it is a setting
-// that gives a queued VM a host.
+// Returns kConflict for rules that contradict each other in combination, and check_drain()'s error.
+// With admission control, returns kNoCapacity if the command would create or enlarge a shortfall,
+// unless it is a setting that gives a queued VM a host.
 Status check_admission(const ClusterState& state, const HostHealth& health,
                        const cluster_pb::Command& command);
 // The same verdict. `cache` saves the work for the VMs that are unchanged since its previous use.

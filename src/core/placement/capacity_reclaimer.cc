@@ -20,7 +20,8 @@ bool needs_host(const PlanContext& context, const Demand& demand) {
     return !context.is_usable(*context.state.find_host(vm.target_host)) ||
            !has_datastores(context.state, vm, vm.target_host);
   }
-  return demand.kind != DemandKind::kVoluntary;
+  return demand.kind != DemandKind::kVoluntary ||
+         context.state.find_host(demand.vm->host)->has_active_drain();
 }
 
 // Whether the demand ends if its host is heard again.
@@ -225,9 +226,10 @@ class CapacityReclaimer {
     return kNoHost;
   }
 
+  // A VM that can keep running where it is preempts no other.
   std::optional<Preemptor::Victims> find_victims(const Demand& demand,
                                                  const HostPredicate& is_permitted) {
-    return state_.get_settings().preemption()
+    return state_.get_settings().preemption() && demand.kind != DemandKind::kVoluntary
                ? preemptor_.find_victims(demand.size, demand.priority, is_permitted)
                : std::nullopt;
   }

@@ -50,7 +50,8 @@ class HomeChooser {
     const Vm& vm = *demand.vm;
     if (const HostIndex host = problem_.find_host(vm.previous_host);
         host != kNoHost && (vm.cause == VmCause::kEnabled || vm.cause == VmCause::kAdded ||
-                            vm.cause == VmCause::kRestarted || restart_.has_stopped_vm(vm))) {
+                            vm.cause == VmCause::kRestarted ||
+                            vm.cause == VmCause::kClusterStarted || restart_.has_stopped_vm(vm))) {
       return try_home(demand, host);
     }
     return vm.epoch.is_set() || vm.spec->initial_hosts().empty() ? kNoHost

@@ -170,7 +170,13 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
     must_wait |= (is_at_limit(vm) && !(queues_at_limit && is_live(vm))) ||
                  (is_live(vm) && !context_->check_or_await_time(vm.backoff_end_ms));
   });
-  if (must_wait) {
+  std::vector<const Vm*> restarted_vms;
+  demand.visit_vms([&](const Vm& vm) {
+    if (demand.kind == DemandKind::kVoluntary && !is_live(vm) && vm.host != destination.id) {
+      restarted_vms.push_back(&vm);
+    }
+  });
+  if (must_wait || !stop_gate_.admit_stops(restarted_vms, destination)) {
     return false;
   }
   demand.visit_vms([&](const Vm& vm) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/placement/problem.h"
+#include "core/placement/stop_gate.h"
 
 namespace qfence {
 
@@ -52,6 +53,7 @@ class Mover {
   void advance_queued_migration(const Vm& vm);
 
   PlanContext* context_;
+  StopGate stop_gate_{*context_};
   std::map<HostId, std::size_t> migration_counts_;  // By source.
   std::size_t move_count_ = 0;
   std::size_t evacuation_count_ = 0;  // The part of move_count_ that ignores the cluster's limit.

@@ -179,6 +179,9 @@ bool PendingPlan::is_action_valid(const PlanContext& current, const Action& acti
       has_changed(vm->target_host.get_value())) {
     return false;
   }
+  if (planned.kind() == PlanAction::STOP) {
+    return current.state.are_vms_stopped();
+  }
   if (planned.kind() == PlanAction::START &&
       find_unmet_dependency(current.state, *vm, current.health.unreachable_hosts) != nullptr) {
     return false;

@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "core/placement/capacity_reclaimer.h"
+#include "core/placement/cluster_stop.h"
 #include "core/placement/demands.h"
 #include "core/placement/dependencies.h"
 #include "core/placement/drain_suspension.h"
@@ -293,6 +294,9 @@ void add_starts_without_service_link(const ClusterState& state, HostHealth healt
 
 Plan compute_plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms,
                   const PlanHints& hints) {
+  if (state.are_vms_stopped()) {
+    return plan_cluster_stop({state, health, cluster_time_ms});
+  }
   if (state.is_disarmed() && !health.service_handover_hosts.empty()) {
     HostHealth without_handover = health;
     without_handover.service_handover_hosts.clear();

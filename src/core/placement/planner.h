@@ -58,6 +58,7 @@ struct PlanHints {
   // They are about to report whether they have a service link. A move to one waits for that.
   std::set<HostId> hosts_testing_service_link;
   bool ignores_migration_limits = false;  // Only for a prediction.
+  bool ignores_start_waits = false;       // Likewise: a move may stop a VM that cannot start yet.
   bool avoids_search = false;             // Instead of any search, the plan ends with needs_search.
   // The verdicts on Plan::unchecked_move. An admission holds for one plan, and a refusal until
   // auto_rebalance has no other move left.

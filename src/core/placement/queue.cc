@@ -218,6 +218,16 @@ std::optional<std::string> explain_blocked_move(const ClusterState& state, const
   return reason;
 }
 
+std::optional<std::string> BlockedMoves::explain_move(const Vm& vm) {
+  std::optional<std::string> reason = explain_blocked_move(state_, health_, vm);
+  if (reason && !claimed_hosts_) {
+    claimed_hosts_ = compute_plan(state_, health_, health_.get_time_ms(state_)).hints.claimed_hosts;
+  }
+  const auto has_claim = [&](VmId id) { return claimed_hosts_->contains(id); };
+  return reason && std::ranges::none_of(list_vms_moving_with(state_, vm), has_claim) ? reason
+                                                                                     : std::nullopt;
+}
+
 std::optional<std::string> explain_blocked_return(const ClusterState& state,
                                                   const HostHealth& health, const Vm& vm) {
   const Host* home = state.find_host(vm.drained_from);
@@ -244,6 +254,17 @@ std::optional<std::string> explain_blocked_return(const ClusterState& state,
   if (home->is_quarantined(context.now_ms)) {
     return fmt::format("host {} is quarantined", home->get_name());
   }
+  Resources size;
+  for (const VmId id : list_vms_moving_with(state, vm)) {
+    const Vm& member = *state.find_vm(id);
+    size += member.get_final_host() != home->id ? member.get_size() : Resources();
+  }
+  if (const Resources free = home->get_free_resources(); !size.fits_in(free)) {
+    return fmt::format(
+        "no capacity on its original host {}: it needs memory_mib={} and vcpus={}, and that host "
+        "has memory_mib={} and vcpus={} free",
+        home->get_name(), size.memory_mib, size.vcpus, free.memory_mib, free.vcpus);
+  }
   return explain_move(context, vm, [&](const Host& host) { return &host == home; });
 }
 
@@ -255,6 +276,9 @@ std::string explain_vm_state(const ClusterState& state, const HostHealth& health
     case VmState::kWaiting:
       return explain_waiting(context, vm);
     case VmState::kStopped:
+      if (vm.is_stopped_with_cluster()) {
+        return describe_latest_cause(vm) + "; `qfence cluster start-vms` starts it again";
+      }
       return vm.is_enabled
                  ? describe_latest_cause(vm) + ", and ha=false; enable it to start it again"
                  : "it is disabled" + (vm.failure_detail->empty() ? "" : ": " + *vm.failure_detail);

@@ -17,6 +17,21 @@ std::vector<VmId> list_queue(const ClusterState& state);
 // Why `vm` cannot leave the host that it should leave; empty if it can, or need not.
 std::optional<std::string> explain_blocked_move(const ClusterState& state, const HostHealth& health,
                                                 const Vm& vm);
+// Like explain_blocked_move(), but a VM for which the planner makes room is not blocked. It refers
+// to its arguments.
+class BlockedMoves {
+ public:
+  BlockedMoves(const ClusterState& state, const HostHealth& health)
+      : state_(state), health_(health) {}
+
+  // The first blocked VM costs one plan.
+  std::optional<std::string> explain_move(const Vm& vm);
+
+ private:
+  const ClusterState& state_;
+  const HostHealth& health_;
+  std::optional<HostAssignments> claimed_hosts_;
+};
 // Why `vm` cannot return to Vm::drained_from; empty if it can, or need not.
 std::optional<std::string> explain_blocked_return(const ClusterState& state,
                                                   const HostHealth& health, const Vm& vm);

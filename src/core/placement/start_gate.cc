@@ -65,8 +65,9 @@ bool StartGate::admit_start(const Vm& vm, const Host& host) {
 bool StartGate::is_progressing(const Host& host) {
   return get_host_throttle(host).has_started_vm || std::ranges::any_of(*host.vm_ids, [&](VmId id) {
            const Vm& vm = *context_.state.find_vm(id);
-           return is_booting(vm) && !context_.check_or_await_time(
-                                        get_boot_end_ms(context_.state, vm) + kUsualLaunchMs);
+           return is_booting(context_, vm) &&
+                  !context_.check_or_await_time(get_boot_end_ms(context_.state, vm) +
+                                                kUsualLaunchMs);
          });
 }
 
@@ -80,11 +81,11 @@ bool StartGate::have_dependencies_booted(const Vm& vm) {
          });
 }
 
-bool StartGate::is_booting(const Vm& vm) {
+bool is_booting(PlanContext& context, const Vm& vm) {
   const bool has_started = vm.state == VmState::kRunning ||
                            (vm.running_since_ms != 0 &&
                             (vm.state == VmState::kMigrating || vm.state == VmState::kStarting));
-  return has_started ? !context_.check_or_await_time(get_boot_end_ms(context_.state, vm))
+  return has_started ? !context.check_or_await_time(get_boot_end_ms(context.state, vm))
                      : vm.state == VmState::kStarting;
 }
 
@@ -120,7 +121,7 @@ void StartGate::add_host_vms(const Host& host, Throttle& throttle) {
   }
   for (const VmId id : *host.vm_ids) {
     const Vm& vm = *context_.state.find_vm(id);
-    throttle.booting_count += is_booting(vm) && !vm.is_overdue() ? 1 : 0;
+    throttle.booting_count += is_booting(context_, vm) && !vm.is_overdue() ? 1 : 0;
     throttle.waiting_count += vm.state == VmState::kWaiting ? 1 : 0;
   }
 }

@@ -12,6 +12,9 @@ namespace qfence {
 // passed when a VM is queued, or more if its destination has failed too.
 std::int64_t get_throttle_duration_ms(const ClusterState& state, const Vm& vm);
 
+// Whether `vm` counts against the start throttles. Schedules a plan for the end of its boot.
+bool is_booting(PlanContext& context, const Vm& vm);
+
 // Decides whether a VM that has a host may start now: back-off, I/O drain, dependencies, throttles.
 class StartGate {
  public:
@@ -30,7 +33,6 @@ class StartGate {
   };
 
   bool have_dependencies_booted(const Vm& vm);
-  bool is_booting(const Vm& vm);
   bool is_progressing(const Host& host);
   bool is_throttled(const Vm& vm, const Throttle& throttle);
   void add_host_vms(const Host& host, Throttle& throttle);

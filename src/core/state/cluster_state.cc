@@ -74,6 +74,14 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.drain_host());
     case Command::kUndrainHost:
       return apply_command(transaction, command.undrain_host());
+    case Command::kStopVms:
+      return apply_command(transaction, command.stop_vms());
+    case Command::kStartVms:
+      return apply_command(transaction, command.start_vms());
+    case Command::kStartRoll:
+      return apply_command(transaction, command.start_roll());
+    case Command::kChangeRoll:
+      return apply_command(transaction, command.change_roll());
     case Command::kRebalance:
       return apply_command(transaction, command.rebalance());
     case Command::kSuspendDrain:

@@ -84,6 +84,7 @@ class ClusterState {
     return data_.metadata->feature_version >= version;
   }
   bool is_disarmed() const { return data_.metadata->is_disarmed; }
+  bool are_vms_stopped() const { return data_.metadata->are_vms_stopped; }
   // Starts at 0, and increases with each effective Disarm and Arm.
   std::uint64_t get_arm_generation() const { return data_.metadata->arm_generation; }
 

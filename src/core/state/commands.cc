@@ -61,8 +61,13 @@ std::string get_raw_subject(const Command& command) {
     case Command::kRemoveDatastore:
       return command.remove_datastore().name();
     case Command::kDrainHost:
-      return fmt::format("{}{}", command.drain_host().host(),
-                         fmt::join(command.drain_host().selectors(), " "));
+      return fmt::format("{}{}{}", command.drain_host().host(),
+                         fmt::join(command.drain_host().selectors(), " "),
+                         command.drain_host().force() ? ", force" : "");
+    case Command::kStartRoll:
+      return command.start_roll().ShortDebugString();
+    case Command::kChangeRoll:
+      return command.change_roll().ShortDebugString();
     case Command::kUndrainHost:
       return fmt::format("{}{}", command.undrain_host().host(),
                          fmt::join(command.undrain_host().selectors(), " "));

@@ -70,6 +70,9 @@ struct Host {
   std::int64_t storage_changed_ms = 0;
   bool is_hypervisor_unresponsive = false;       // It keeps its VMs, and gets no new ones.
   CopyOnWrite<std::vector<std::string>> offers;  // Ascending. See domain_xml/host_offers.h.
+  // The releases that it ran last. Empty until it has reported them, from feature version 3.
+  CopyOnWrite<std::string> daemon_version;
+  CopyOnWrite<std::string> watchdog_version;
 
   std::uint64_t acknowledged_arm_generation = 0;
   bool may_be_disarmed = false;  // Its watchdog may not enforce the deadline, so Fenced is refused.

@@ -34,6 +34,10 @@ std::string_view describe_cause(VmCause cause) {
       return "relocated by an operator";
     case VmCause::kRestarted:
       return "restarted by an operator";
+    case VmCause::kClusterStopped:
+      return "stopped by `qfence cluster stop-vms`";
+    case VmCause::kClusterStarted:
+      return "started by `qfence cluster start-vms`";
     case VmCause::kMigrated:
       return "migrated by an operator";
     case VmCause::kMigrationAborted:

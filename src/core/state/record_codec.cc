@@ -135,13 +135,13 @@ QFENCE_DEFINE_FIELDS(Host, cluster_pb::StoredHost, id, state, incarnation, join_
                      is_drain_suspended, is_retired, is_leaving, leaving_since_ms, has_storage,
                      is_hypervisor_unresponsive, storage_changed_ms, acknowledged_arm_generation,
                      may_be_disarmed, earliest_fence_ms, recent_fence_count, quarantine_end_ms,
-                     hold_end_ms);
+                     hold_end_ms, daemon_version, watchdog_version);
 QFENCE_DEFINE_FIELDS(ShortLeaseRecord, cluster_pb::StoredShortLease, generation, phase, length_ms,
                      failover_delay_ms);
 QFENCE_DEFINE_FIELDS(ClusterMetadata, cluster_pb::StoredMetadata, restored_cluster_id,
                      restored_revision, cluster_id, cluster_name, longest_lease_ms, rebalance_mode,
-                     feature_version, arm_generation, is_disarmed, credentials,
-                     credentials_version);
+                     feature_version, arm_generation, is_disarmed, credentials, credentials_version,
+                     are_vms_stopped);
 QFENCE_DEFINE_FIELDS(StateData, cluster_pb::Snapshot, revision, cluster_time_ms, wall_time_ms,
                      last_host_id, last_vm_id, epoch_floor, io_drain_floor_ms, restore_wait_end_ms,
                      failure_window_start_ms, failure_window_end_ms);
@@ -288,6 +288,9 @@ void encode_record(const ClusterMetadata& metadata, cluster_pb::StoredMetadata& 
   if (metadata.webhook.ByteSizeLong() > 0) {
     *stored.mutable_webhook() = metadata.webhook;
   }
+  if (metadata.roll) {
+    *stored.mutable_roll() = *metadata.roll;
+  }
   for (const auto& [name, rack] : metadata.racks) {
     *stored.add_racks() = rack;
   }
@@ -303,6 +306,13 @@ Result<ClusterMetadata> decode_record(const cluster_pb::StoredMetadata& stored) 
   decode_fields(stored, metadata);
   metadata.settings = stored.settings();
   metadata.webhook = stored.webhook();
+  if (stored.has_roll()) {
+    QFENCE_RETURN_IF_ERROR(validate_range("roll batch count", stored.roll().batches_size(),
+                                          stored.roll().batch_index() + 1UL, UINT32_MAX));
+    QFENCE_RETURN_IF_ERROR(
+        validate_enum("roll phase", stored.roll().phase(), cluster_pb::Roll::Phase_MAX));
+    metadata.roll = stored.roll();
+  }
   for (const cluster_pb::RackSettings& rack : stored.racks()) {
     QFENCE_RETURN_IF_ERROR(validate_rack_settings(rack));
     metadata.racks[rack.name()] = rack;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,8 @@ struct ClusterMetadata {
   // Of the backup from which this cluster was restored; empty and 0 if it was not.
   std::string restored_cluster_id;
   std::uint64_t restored_revision = 0;
+  bool are_vms_stopped = false;  // From StopVms until StartVms.
+  std::optional<cluster_pb::Roll> roll;
 };
 
 inline constexpr std::size_t kAuditCapacity = 4096;

@@ -56,8 +56,10 @@ enum class VmCause : std::uint8_t {
   kReturned = 24,
   kServiceLinkLost = 25,
   kRestarted = 26,
+  kClusterStopped = 27,
+  kClusterStarted = 28,
 };
-inline constexpr std::size_t kVmCauseCount = 27;
+inline constexpr std::size_t kVmCauseCount = 29;
 
 enum class MigrationPhase : std::uint8_t {
   kNone = 0,
@@ -115,7 +117,8 @@ struct Vm {
   bool is_misplaced = false;  // Its host violates a rule that was set after it started.
   bool avoids_previous_host = false;
   bool is_stop_forced = false;  // The current instance is killed without a guest shutdown.
-  // It has ha=false and has failed. It is stopped once its migration's target is.
+  // It stays enabled, but is stopped once its instances are: after a failure with ha=false, or for
+  // StopVms.
   bool stays_stopped = false;
   bool was_guest_hung = false;        // That ended its previous instance. From feature version 3.
   bool reserves_latest_size = false;  // target_host is reserved for pending_spec.
@@ -193,6 +196,8 @@ struct Vm {
   bool is_active() const {
     return is_enabled && !stays_stopped && state != VmState::kStopped && state != VmState::kError;
   }
+  // Whether StopVms has stopped it, or is stopping it. StartVms starts exactly these.
+  bool is_stopped_with_cluster() const { return is_enabled && cause == VmCause::kClusterStopped; }
   bool awaits_start() const { return state == VmState::kQueued || state == VmState::kWaiting; }
   // Whether the planner may stop the instance.
   bool is_movable() const {

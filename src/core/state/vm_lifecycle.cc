@@ -164,6 +164,12 @@ void disable_vm(Vm& vm, VmCause cause) {
   vm.state = vm.host.is_set() ? VmState::kStopping : VmState::kStopped;
 }
 
+void stop_with_cluster(Vm& vm) {
+  disable_vm(vm, VmCause::kClusterStopped);
+  vm.is_enabled = true;
+  vm.stays_stopped = vm.host.is_set();
+}
+
 void reassign_vm(Vm& vm, HostId target_host) {
   vm.target_host = target_host;
   if (vm.host.is_set()) {
@@ -280,7 +286,7 @@ void handle_host_fenced(Vm& vm, std::int64_t io_drain_ms, std::int64_t now_ms) {
     vm.io_drain_end_ms = now_ms + io_drain_ms;
   }
   const bool was_stop_requested = vm.state == VmState::kStopping;
-  if (vm.is_enabled) {
+  if (vm.is_enabled && !vm.is_stopped_with_cluster()) {
     set_cause(vm, VmCause::kHostFenced);
   }
   finish_stop(vm, now_ms);

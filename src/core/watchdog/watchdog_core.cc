@@ -31,6 +31,7 @@ WatchdogCore::WatchdogCore(const WatchdogCoreConfig& config)
       long_stop_budget_(kInitialStopBudget + config.extra_stop_budget),
       short_lease_(get_short_stop_budget(config), config.reset_latency) {
   status_.stop_budget = long_stop_budget_;
+  status_.version = QFENCE_VERSION;
   status_.last_fence_reason = config.last_fence_reason;
 }
 

@@ -45,6 +45,9 @@ CommandParser make_parser(int command_field_number) {
 CommandParser make_drain_parser(ApiContext& context, int command_field_number) {
   return [&context, command_field_number](const RouteCall& call, Command& command) -> Status {
     QFENCE_RETURN_IF_ERROR(make_parser(command_field_number)(call, command));
+    if (command.has_drain_host() && !context.make_view(true).get_state().has_feature_version(3)) {
+      command.mutable_drain_host()->clear_force();  // No drain is refused yet.
+    }
     const auto select_hosts = [&](auto& drain) -> Status {
       if (drain.host().empty() == drain.selectors().empty()) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -204,6 +207,10 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
   add_route("POST", "/v1/hosts/{name}/undrain", parse_undrain);
   add_route("POST", "/v1/cluster/drain", parse_drain);
   add_route("POST", "/v1/cluster/undrain", parse_undrain);
+  add_route("POST", "/v1/cluster/stop-vms", make_parser(Command::kStopVmsFieldNumber));
+  add_route("POST", "/v1/cluster/start-vms", make_parser(Command::kStartVmsFieldNumber));
+  add_route("POST", "/v1/roll", make_parser(Command::kStartRollFieldNumber));
+  add_route("PATCH", "/v1/roll", make_parser(Command::kChangeRollFieldNumber));
   add_route("POST", "/v1/cluster/hold", make_parser(Command::kHoldHostsFieldNumber));
   add_route("POST", "/v1/cluster/unhold", make_parser(Command::kEndHoldFieldNumber));
   add_route("PUT", "/v1/racks/{name}", make_parser(Command::kSetRackFieldNumber));

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/roll.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/service_links.h"
 #include "daemon/api/boot_documents.h"
@@ -139,6 +140,19 @@ void add_service_link_warning(const ClusterView& view, std::vector<std::string>&
   }
 }
 
+void add_maintenance_warnings(const ClusterState& state, std::vector<std::string>& warnings) {
+  const auto is_stopped = [&](VmId id) { return state.find_vm(id)->is_stopped_with_cluster(); };
+  if (state.are_vms_stopped() ||
+      std::ranges::any_of(state.list_vm_ids(VmState::kStopped), is_stopped)) {
+    warnings.emplace_back("the VMs stay stopped until `qfence cluster start-vms`");
+  }
+  if (const cluster_pb::Roll* roll = find_roll(state); roll != nullptr && roll->runner().empty()) {
+    warnings.push_back(fmt::format("`qfence host roll` has stopped at batch {} of {}: {}",
+                                   roll->batch_index() + 1, roll->batches_size(),
+                                   roll->stop_reason()));
+  }
+}
+
 void add_headroom_warning(std::string_view domain, const std::vector<HeadroomShortfall>& shortfalls,
                           std::vector<std::string>& warnings) {
   if (!shortfalls.empty()) {
@@ -198,6 +212,7 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
   if (std::optional<std::string> warning = describe_boot_limit(view.get_state())) {
     warnings.push_back(std::move(*warning));
   }
+  add_maintenance_warnings(view.get_state(), warnings);
   add_partition_warning(view, summary, warnings);
   add_slow_device_warning(view, warnings);
   add_service_link_warning(view, warnings);

@@ -1,4 +1,4 @@
-// The routes that report the progress of drains and of rebalancing.
+// The routes that report the progress of drains, rebalancing, rolls and the stop of all VMs.
 
 #include <cmath>
 #include <map>
@@ -9,6 +9,8 @@
 #include "core/state/rules/destinations.h"
 #include "daemon/api/api_context.h"
 #include "daemon/api/json_values.h"
+#include "daemon/api/request_bodies.h"
+#include "daemon/api/roll_documents.h"
 #include "daemon/api/routes.h"
 
 namespace qfence {
@@ -46,6 +48,7 @@ Json encode_moving_vms(const ClusterState& state, const std::vector<const Vm*>& 
 HttpResponse render_drains(const ClusterView& view, const RouteCall& /*call*/) {
   const ClusterState& state = view.get_state();
   auto returning_vms = collect_returning_vms(state);
+  BlockedMoves blocked_moves(state, view.get_health());
   Json drains = Json::array();
   for (const Host& host : state.get_hosts()) {
     std::vector<const Vm*> vms =
@@ -56,7 +59,7 @@ HttpResponse render_drains(const ClusterView& view, const RouteCall& /*call*/) {
     Json blocked = Json::array();
     for (const Vm* vm : vms) {
       if (const auto reason = host.is_drained
-                                  ? explain_blocked_move(state, view.get_health(), *vm)
+                                  ? blocked_moves.explain_move(*vm)
                                   : explain_blocked_return(state, view.get_health(), *vm)) {
         blocked.push_back({{"vm", vm->get_name()}, {"reason", *reason}});
       }
@@ -96,6 +99,31 @@ HttpResponse render_rebalancing(const ClusterView& view, const RouteCall& call) 
                                    {"utilization_after", encode_utilization_range(preview.after)}});
 }
 
+HttpResponse render_stopped_vms(const ClusterView& view, const RouteCall& /*call*/) {
+  const ClusterState& state = view.get_state();
+  std::size_t remaining_count = 0;
+  Json names = Json::array();
+  for (const Vm& vm : state.get_vms()) {
+    remaining_count += vm.host.is_set() || vm.is_active() ? 1 : 0;
+    if (vm.is_stopped_with_cluster()) {
+      names.push_back(vm.get_name());
+    }
+  }
+  return make_read_response(view, {{"stopped", state.are_vms_stopped()},
+                                   {"remaining_vm_count", remaining_count},
+                                   {"vms", std::move(names)}});
+}
+
+HttpResponse render_roll_progress(const ClusterView& view, const RouteCall& /*call*/) {
+  return render_roll(view);
+}
+
+HttpResponse render_roll_plan(const ClusterView& view, const RouteCall& call) {
+  cluster_pb::StartRoll command;
+  const Status status = parse_body(call.request.body, command);
+  return status ? render_roll_preview(view, command) : make_error_response(status.error());
+}
+
 using ViewRenderer = HttpResponse (*)(const ClusterView&, const RouteCall&);
 
 // `render` costs O(VMs), so it runs on the background thread, after a linearizable read.
@@ -115,16 +143,18 @@ void analyze_current_view(ApiContext& context, ViewRenderer render, const RouteC
 }  // namespace
 
 std::vector<Route> make_maintenance_routes(ApiContext& context) {
-  return {{"GET",
-           "/v1/drains",
-           Access::kReadOnly,
-           std::bind_front(analyze_current_view, std::ref(context), render_drains),
-           {"stale"}},
-          {"GET",
-           "/v1/cluster/rebalance",
-           Access::kReadOnly,
-           std::bind_front(analyze_current_view, std::ref(context), render_rebalancing),
-           {"allow_restart", "stale"}}};
+  const auto make_route = [&](const char* method, const char* path, ViewRenderer render,
+                              std::vector<std::string> query_parameters) {
+    return Route{method, path, Access::kReadOnly,
+                 std::bind_front(analyze_current_view, std::ref(context), render),
+                 std::move(query_parameters)};
+  };
+  return {
+      make_route("GET", "/v1/drains", render_drains, {"stale"}),
+      make_route("GET", "/v1/cluster/rebalance", render_rebalancing, {"allow_restart", "stale"}),
+      make_route("GET", "/v1/cluster/stop-vms", render_stopped_vms, {"stale"}),
+      make_route("GET", "/v1/roll", render_roll_progress, {"stale"}),
+      make_route("POST", "/v1/roll/preview", render_roll_plan, {"stale"})};
 }
 
 }  // namespace qfence

@@ -58,6 +58,8 @@ Json encode_host(const ClusterView& view, const Host& host) {
                 {"failover", encode_host_failover(view, host)},
                 {"last_fence_reason",
                  encode_text(host.fences->empty() ? "" : describe_fence(host.fences->back()))},
+                {"daemon_version", encode_text(*host.daemon_version)},
+                {"watchdog_version", encode_text(*host.watchdog_version)},
                 {"api_address", host.spec->api_address()},
                 {"links", encode_links(view, host)}};
 }

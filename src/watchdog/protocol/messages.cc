@@ -54,7 +54,8 @@ auto tie_fields(Is<AbandonedLease> auto& value) {
 auto tie_fields(Is<WatchdogStatus> auto& value) {
   return std::tie(value.phase, value.join_token, value.incarnation, value.abandoned_lease,
                   value.arm_generation, value.is_disarmed, value.stop_budget,
-                  value.last_fence_reason, kRetiredFlag, value.device_error, value.short_lease);
+                  value.last_fence_reason, kRetiredFlag, value.device_error, value.short_lease,
+                  value.version);
 }
 auto tie_fields(Is<InstanceReport> auto& value) {
   return std::tie(value.vm, value.epoch, value.phase, value.stop_cause, value.detail,
@@ -80,13 +81,19 @@ constexpr std::tuple kMaxValues(true, WatchdogPhase::kFrozen, InstanceGoal::kSen
                                 WatchdogBlocker::kPolicyChanged);
 
 template <typename Value>
-concept Record = requires(Value value) { tie_fields(value); };
+concept Record = requires(Value value) {
+  tie_fields(value);
+};
 template <typename Value>
 concept Enumerated = std::is_enum_v<Value> || std::same_as<Value, bool>;
 template <typename Value>
-concept Sequence = requires(Value value) { value.size(); };
+concept Sequence = requires(Value value) {
+  value.size();
+};
 template <typename Value>
-concept Optional = requires(Value value) { value.has_value(); };
+concept Optional = requires(Value value) {
+  value.has_value();
+};
 
 template <typename Value>
 void encode_value(const Value& value, std::string& output) {

@@ -48,11 +48,23 @@ Status apply_command(Transaction& transaction, const cluster_pb::AddHost& comman
 Status apply_command(Transaction& transaction, const cluster_pb::SetHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::RetireHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& command);
+
+// maintenance_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::Rebalance& command);
 Status apply_command(Transaction& transaction, const cluster_pb::SuspendDrain& command);
 Status apply_command(Transaction& transaction, const cluster_pb::FinishRebalance& command);
+Status apply_command(Transaction& transaction, const cluster_pb::StopVms& command);
+Status apply_command(Transaction& transaction, const cluster_pb::StartVms& command);
+// A later restore of `hosts` then undoes only the drain that follows.
+void forget_earlier_drains(Transaction& transaction, std::set<HostId> hosts);
+void drain_hosts(Transaction& transaction, const std::set<HostId>& hosts);
+void undrain_hosts(Transaction& transaction, const std::set<HostId>& hosts, bool restores);
+
+// roll_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::StartRoll& command);
+Status apply_command(Transaction& transaction, const cluster_pb::ChangeRoll& command);
 
 // incarnation_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::Join& command);

@@ -35,6 +35,20 @@ Resources get_capacity(const cluster_pb::HostSpec& spec, const cluster_pb::Join&
           std::min(vcpus, kMaxVcpus)};
 }
 
+// Empty versions come from a daemon or a leader that does not pass them on.
+void record_versions(Transaction& transaction, HostId id,
+                     const cluster_pb::HostVersions& versions) {
+  const std::string daemon = sanitize_text(versions.daemon(), kMaxNameLength);
+  const std::string watchdog = sanitize_text(versions.watchdog(), kMaxNameLength);
+  if (const Host& current = *transaction.get_state().find_host(id);
+      !daemon.empty() &&
+      (*current.daemon_version != daemon || *current.watchdog_version != watchdog)) {
+    Host& host = transaction.get_mutable_host(id);
+    host.daemon_version.get_mutable() = daemon;
+    host.watchdog_version.get_mutable() = watchdog;
+  }
+}
+
 void quarantine_host(Transaction& transaction, Host& host) {
   QFENCE_PROBE("host_quarantined");
   const std::int64_t duration_ms = kInitialQuarantineMs
@@ -179,6 +193,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::Join& command) 
   if (host.recent_fence_count >= kFenceCountForQuarantine) {
     quarantine_host(transaction, host);
   }
+  record_versions(transaction, host_id, command.versions());
   return {};
 }
 
@@ -224,6 +239,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportHyperviso
   const HostId host_id(command.host());
   QFENCE_RETURN_IF_ERROR(
       check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kOnline));
+  record_versions(transaction, host_id, command.versions());
   if (std::vector offers =
           merge_local_offers(state, host_id, {command.offers().begin(), command.offers().end()});
       offers != *state.find_host(host_id)->offers) {

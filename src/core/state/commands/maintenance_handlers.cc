@@ -1,10 +1,11 @@
-// The operator's commands that move many VMs: drain, undrain and rebalance.
+// The operator's commands that move many VMs: drain, undrain, rebalance, stop and start.
 
 #include <algorithm>
 #include <utility>
 
 #include "core/state/commands/handlers.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/vm_lifecycle.h"
 
 namespace qfence {
 namespace {
@@ -40,20 +41,6 @@ std::vector<VmId> list_vms_drained_earlier(const ClusterState& state,
   return ids;
 }
 
-// A restore undoes only the latest drain of each host that had VMs to move.
-void forget_earlier_drains(Transaction& transaction, std::set<HostId> hosts) {
-  const ClusterState& state = transaction.get_state();
-  std::erase_if(hosts, [&](HostId id) {
-    return state.find_host(id)->is_drained || state.find_host(id)->vm_ids->empty();
-  });
-  for (const VmId id : list_vms_drained_earlier(state, hosts)) {
-    transaction.update_vm(id, [&](Vm& vm) {
-      std::erase_if(vm.earlier_drain_sources.get_mutable(),
-                    [&](HostId source) { return hosts.contains(source); });
-    });
-  }
-}
-
 // A VM that several drains have moved returns to the first of `hosts` that it left.
 void resume_earlier_returns(Transaction& transaction, const std::set<HostId>& hosts) {
   for (const VmId id : list_vms_drained_earlier(transaction.get_state(), hosts)) {
@@ -68,11 +55,22 @@ void resume_earlier_returns(Transaction& transaction, const std::set<HostId>& ho
 
 }  // namespace
 
-Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command) {
-  const Result<std::set<HostId>> hosts = resolve_subjects(transaction.get_state(), command);
-  QFENCE_RETURN_IF_ERROR(hosts);
-  forget_earlier_drains(transaction, *hosts);
-  for (const HostId id : *hosts) {
+// A restore undoes only the latest drain of each host that had VMs to move.
+void forget_earlier_drains(Transaction& transaction, std::set<HostId> hosts) {
+  const ClusterState& state = transaction.get_state();
+  std::erase_if(hosts, [&](HostId id) {
+    return state.find_host(id)->is_drained || state.find_host(id)->vm_ids->empty();
+  });
+  for (const VmId id : list_vms_drained_earlier(state, hosts)) {
+    transaction.update_vm(id, [&](Vm& vm) {
+      std::erase_if(vm.earlier_drain_sources.get_mutable(),
+                    [&](HostId source) { return hosts.contains(source); });
+    });
+  }
+}
+
+void drain_hosts(Transaction& transaction, const std::set<HostId>& hosts) {
+  for (const HostId id : hosts) {
     reset_migration_failures(transaction, id);
     if (!transaction.get_state().find_host(id)->has_active_drain()) {
       Host& host = transaction.get_mutable_host(id);
@@ -82,14 +80,11 @@ Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& comm
       release_reservations(transaction, id);
     }
   }
-  return {};
 }
 
-Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& command) {
+void undrain_hosts(Transaction& transaction, const std::set<HostId>& hosts, bool restores) {
   const ClusterState& state = transaction.get_state();
-  const Result<std::set<HostId>> hosts = resolve_subjects(state, command);
-  QFENCE_RETURN_IF_ERROR(hosts);
-  for (const HostId id : *hosts) {
+  for (const HostId id : hosts) {
     reset_migration_failures(transaction, id);
     Host& host = transaction.get_mutable_host(id);
     host.is_drained = false;
@@ -99,8 +94,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& co
     host.quarantine_end_ms = 0;
     transaction.emit_host_event(ClusterEventKind::kHostUndrained, id);
   }
-  if (command.restore()) {
-    resume_earlier_returns(transaction, *hosts);
+  if (restores) {
+    resume_earlier_returns(transaction, hosts);
   }
   for (const VmId id : state.get_data().drained_vm_ids.list_ids()) {
     const Vm& current = *state.find_vm(id);
@@ -108,7 +103,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& co
         current.get_final_host() == current.drained_from &&
         ((current.host == current.drained_from && current.state != VmState::kStarting) ||
          !state.has_feature_version(2));
-    if (hosts->contains(current.drained_from) && (!command.restore() || has_returned)) {
+    if (hosts.contains(current.drained_from) && (!restores || has_returned)) {
       transaction.update_vm(id, [&](Vm& vm) {
         const HostId source = std::exchange(vm.drained_from, {});
         if (!has_returned && state.has_feature_version(3) &&
@@ -118,7 +113,19 @@ Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& co
       });
     }
   }
-  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command) {
+  return resolve_subjects(transaction.get_state(), command).map([&](const std::set<HostId>& hosts) {
+    forget_earlier_drains(transaction, hosts);
+    drain_hosts(transaction, hosts);
+  });
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& command) {
+  return resolve_subjects(transaction.get_state(), command).map([&](const std::set<HostId>& hosts) {
+    undrain_hosts(transaction, hosts, command.restore());
+  });
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::SuspendDrain& command) {
@@ -154,6 +161,34 @@ Status apply_command(Transaction& transaction, const cluster_pb::Rebalance& comm
 
 Status apply_command(Transaction& transaction, const cluster_pb::FinishRebalance& /*command*/) {
   set_rebalance_mode(transaction, cluster_pb::Rebalance::OFF, "rebalancing finished");
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::StopVms& /*command*/) {
+  if (!transaction.get_state().are_vms_stopped()) {
+    set_rebalance_mode(transaction, cluster_pb::Rebalance::OFF, "rebalancing cancelled");
+    transaction.get_data().metadata.get_mutable().are_vms_stopped = true;
+    transaction.emit_event(ClusterEventKind::kSettingsChanged, "all VMs are being stopped");
+  }
+  return {};
+}
+
+// A restored backup has such VMs although are_vms_stopped is false.
+Status apply_command(Transaction& transaction, const cluster_pb::StartVms& /*command*/) {
+  const ClusterState& state = transaction.get_state();
+  if (state.are_vms_stopped()) {
+    transaction.get_data().metadata.get_mutable().are_vms_stopped = false;
+    transaction.emit_event(ClusterEventKind::kSettingsChanged, "the stopped VMs are being started");
+  }
+  for (const VmState vm_state : {VmState::kStopped, VmState::kStopping}) {
+    for (const VmId id : state.list_vm_ids(vm_state)) {
+      if (state.find_vm(id)->is_stopped_with_cluster()) {
+        transaction.update_vm(id, [&](Vm& vm) {
+          enable_vm(vm, VmCause::kClusterStarted, transaction.get_time_ms());
+        });
+      }
+    }
+  }
   return {};
 }
 

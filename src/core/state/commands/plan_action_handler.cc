@@ -12,6 +12,9 @@ namespace {
 using cluster_pb::PlanAction;
 
 bool is_action_permitted(const ClusterState& state, const Vm& vm, PlanAction::Kind kind) {
+  if (state.are_vms_stopped() && kind != PlanAction::ABORT_MIGRATION) {
+    return kind == PlanAction::STOP && vm.is_active() && vm.origin != InstanceOrigin::kAdoption;
+  }
   switch (kind) {
     case PlanAction::START:
       return vm.awaits_start() && get_earliest_start_ms(state, vm) <= state.get_cluster_time_ms() &&
@@ -84,6 +87,9 @@ VmCause get_move_cause(const ClusterState& state, const PlanAction& action, cons
 }
 
 void apply_action(const ClusterState& state, const PlanAction& action, Vm& vm) {
+  if (action.kind() == PlanAction::STOP) {
+    return stop_with_cluster(vm);
+  }
   const HostId destination(action.host());
   if (action.kind() == PlanAction::PREEMPT) {
     set_cause(vm, VmCause::kPreempted);
