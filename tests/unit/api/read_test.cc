@@ -136,7 +136,7 @@ TEST(ApiReadTest, RecoveryCoversOnlyTheLatestSeriesOfFences) {
   const std::size_t vm_count = api.backend.model.get_host("r2-h1").vm_ids->size();
   api.backend.model.fence_host("r2-h1");
   api.backend.model.settle();
-  request_json(api, "POST /v1/hosts/r3-h1/drain");
+  request_json(api, "POST /v1/hosts/r3-h1/drain", R"({"force": true})");
   api.backend.model.settle();
 
   const Json recovery = request_json(api, "GET /v1/recovery");
