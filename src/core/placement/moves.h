@@ -47,6 +47,7 @@ class Mover {
   void begin_queued_migrations();
   // The same for the members of an affinity group whose move exceeded a limit.
   void continue_group_migrations();
+  bool has_deferred_stop() const { return stop_gate_.has_deferred_stop(); }
 
  private:
   bool is_host_at_limit(HostId source);

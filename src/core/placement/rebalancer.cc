@@ -290,7 +290,7 @@ void continue_rebalancing(PlanContext& context, Mover& mover) {
     context.result.commands.emplace_back().mutable_finish_rebalance();
   }
   if (!context.result.commands.empty() || mover.is_cluster_at_limit() ||
-      context.is_any_fence_expected() ||
+      mover.has_deferred_stop() || context.is_any_fence_expected() ||
       is_any_vm_in_transition(state,
                               {VmCause::kHostFenced, VmCause::kDefragmented, VmCause::kReturned,
                                VmCause::kHostDrained, VmCause::kHostLeaving})) {

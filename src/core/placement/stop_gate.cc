@@ -21,6 +21,7 @@ bool StopGate::admit_stops(std::span<const Vm* const> vms, const Host& destinati
       is_full(starts.host_counts[destination.id], settings.max_starts_per_host()) ||
       !std::ranges::all_of(vms, [&](const Vm* vm) { return can_start(*vm, vms); })) {
     QFENCE_PROBE("stop_awaits_start");
+    has_deferred_stop_ = true;
     return false;
   }
   for (const Vm* vm : vms) {

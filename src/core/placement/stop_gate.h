@@ -16,6 +16,8 @@ class StopGate {
 
   // `vms` is one VM, or members of one affinity group. Admitted ones count against the throttles.
   bool admit_stops(std::span<const Vm* const> vms, const Host& destination);
+  // The capacity that such a move needs must stay free.
+  bool has_deferred_stop() const { return has_deferred_stop_; }
 
  private:
   struct Starts {
@@ -30,6 +32,7 @@ class StopGate {
 
   PlanContext* context_;
   std::optional<Starts> starts_;  // Computed on first use.
+  bool has_deferred_stop_ = false;
 };
 
 }  // namespace qfence

@@ -44,7 +44,9 @@ TEST_F(HostAgentTest, ShutdownTimeoutExcludesFreeze) {
 }
 
 TEST_F(HostAgentTest, FailedListingIsReportedOnlyOnce) {
-  submit_for_host("report_hypervisor", "r1-h1", "is_responsive: true offers: 'boot-id first' versions { daemon: '" QFENCE_VERSION "' watchdog: '0.6.0' }");
+  submit_for_host("report_hypervisor", "r1-h1",
+                  "is_responsive: true offers: 'boot-id first' versions { daemon: '" QFENCE_VERSION
+                  "' watchdog: '0.6.0' }");
   agent.handle_hypervisor_status({.is_responsive = true});
   is_killed_after(0s, WatchdogPhase::kLeased, host_id);
   for (const auto& command :

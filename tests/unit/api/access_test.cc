@@ -72,9 +72,9 @@ TEST(ApiAccessTest, ReadOnlyTokenChangesNothing) {
   api.token = ModelBackend::kReadOnlyToken;
   const LogIndex revision = api.backend.model.get_state().get_revision();
   for (const Route& route : api.service.get_routes()) {
-    const bool is_permitted =
-        route.path == "/v1/plan" || route.path == "/v1/roll/preview" || (route.method == "GET" && route.path != "/v1/backup" &&
-                                     route.path != "/v1/tokens" && route.path != "/v1/webhook");
+    const bool is_permitted = route.path == "/v1/plan" || route.path == "/v1/roll/preview" ||
+                              (route.method == "GET" && route.path != "/v1/backup" &&
+                               route.path != "/v1/tokens" && route.path != "/v1/webhook");
     EXPECT_EQ(api.send_request(make_request_line(route)).status != 403, is_permitted) << route.path;
   }
   EXPECT_EQ(api.backend.model.get_state().get_revision(), revision);
