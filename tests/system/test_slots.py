@@ -81,6 +81,11 @@ class CephStore:
             f'id: {request_id} cluster_id: "{self.cluster_id}" {format_spec(self.ceph)} '
             f"slots {{{slots}}}"))
 
+    def probe_datastore(self):
+        self._helper.send(encode_request(f'id: 1 cluster_id: "{self.cluster_id}" '
+                                         f"{format_spec(self.ceph)} probe {{is_read_only: true}}"))
+        return self.receive_reply()
+
     def receive_reply(self):
         return decode_reply(self._helper.recv(1 << 20))
 
@@ -206,6 +211,17 @@ def test_ceph_win_outlasts_the_timeouts_of_its_clients(pool):
     finally:
         pool.ceph.osds[0].send_signal(signal.SIGCONT)
     assert writer.wait_for_answer(win) == "ok 1 alive"
+
+
+@uses_ceph
+def test_leaders_first_ceph_request_needs_no_monitor(pool):
+    create_slot(pool)
+    assert "error" not in pool.probe_datastore()
+    pool.ceph.monitor.send_signal(signal.SIGSTOP)
+    try:
+        assert pool.run_leader_request([(MARK, 1, 5, 1)]) == ["ok 1 marked"]
+    finally:
+        pool.ceph.monitor.send_signal(signal.SIGCONT)
 
 
 @uses_ceph

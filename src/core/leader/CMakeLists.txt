@@ -1,1 +1,1 @@
-qfence_add_library(leader qfence_lease qfence_placement qfence_routing)
+qfence_add_library(leader qfence_lease qfence_placement qfence_routing qfence_watchdog_core)

@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "core/agent/host_identity.h"
 #include "core/state/short_lease.h"
+#include "core/watchdog/host_slots.h"
 
 namespace qfence {
 namespace {
@@ -80,8 +81,9 @@ void SlotMarker::record_result(Candidate& candidate, Slot& slot, const SlotResul
     QFENCE_PROBE("slot_won_by_host");
     candidate.has_won = true;
   }
-  if (now - std::exchange(slot.success_time, now) > kSlowSlotRequestTime + kSlotProbeInterval ||
-      result.is_slow) {
+  const Duration success_gap = now - std::exchange(slot.success_time, now);
+  slot.max_success_gap = std::max(slot.max_success_gap, success_gap);
+  if (success_gap > kSlowSlotRequestTime + kSlotProbeInterval || result.is_slow) {
     QFENCE_PROBE("slot_request_slow");
     slot.healthy_since.reset();
     slot.has_failed = true;
@@ -132,15 +134,27 @@ void SlotMarker::advance_candidates(const ClusterState& state, const LeaseReport
   send_probes(state, report, times.now);
 }
 
+// Names the store whose probes may have delayed the Revoke.
+std::string SlotMarker::describe_revocation(const Candidate& candidate) {
+  std::string reason = "it was silent on the cluster network and on its storage";
+  const auto slowest = std::ranges::max_element(candidate.slots, {}, [](const auto& entry) {
+    return std::pair(entry.second.has_failed, entry.second.max_success_gap);
+  });
+  if (slowest->second.has_failed) {
+    reason += fmt::format("; {} answered no probe for {} ms", describe_slot_store(slowest->first),
+                          to_milliseconds(slowest->second.max_success_gap));
+  }
+  return reason;
+}
+
 void SlotMarker::add_revocation(HostId host, const Candidate& candidate, const LeaseReport& report,
                                 CommandList& commands) const {
   const bool is_every_slot_marked = std::ranges::all_of(
       candidate.slots, [](const auto& entry) { return entry.second.is_marked; });
   if (is_every_slot_marked && (candidate.is_silent || candidate.is_revoked)) {
     QFENCE_PROBE("slot_marked_revocation");
-    cluster_pb::Revoke& revoke = *commands.emplace_back().mutable_revoke() = make_revocation(
-        {host, candidate.incarnation, "it was silent on the cluster network and on its storage"},
-        report);
+    cluster_pb::Revoke& revoke = *commands.emplace_back().mutable_revoke() =
+        make_revocation({host, candidate.incarnation, describe_revocation(candidate)}, report);
     revoke.set_marked_generation(candidate.generation.get_value());
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "core/leader/incarnation_commands.h"
@@ -37,6 +38,7 @@ class SlotMarker {
     std::optional<MonotonicTime> healthy_since;
     MonotonicTime success_time;  // Of the latest successful probe.
     bool has_failed = false;     // A probe failed or was slow.
+    Duration max_success_gap{};  // Between two successful probes, for the reason of the Revoke.
     MonotonicTime next_mark_time = MonotonicTime::min();
   };
   struct Candidate {
@@ -53,6 +55,7 @@ class SlotMarker {
                             MonotonicTime now);
   // When `candidate` may be marked, if its probes keep succeeding.
   static MonotonicTime get_mark_time(const Candidate& candidate, MonotonicTime now);
+  static std::string describe_revocation(const Candidate& candidate);
   void add_revocation(HostId host, const Candidate& candidate, const LeaseReport& report,
                       CommandList& commands) const;
   static void add_disable(const Host& host, const Candidate& candidate, CommandList& commands);

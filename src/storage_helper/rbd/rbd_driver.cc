@@ -287,7 +287,9 @@ class RbdDriver : public StorageDriver {
   }
 
   std::unique_ptr<SlotStore> open_slot_store(const std::string& cluster_id) override {
-    return make_rbd_slot_store(spec_, cluster_id);
+    // get_client() holds the mutex while it connects, and this thread must not block.
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    return make_rbd_slot_store(spec_, cluster_id, lock ? client_ : nullptr);
   }
 
  private:

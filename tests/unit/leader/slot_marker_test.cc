@@ -70,6 +70,7 @@ class SlotMarkerTest : public ShortLeaseFixture {
   std::map<HostId, Duration> silence_start_times{{kFirstHost, 0s}};
   std::map<SlotStoreId, Store> stores;
   std::map<HostId, Duration> revocation_times;
+  std::map<HostId, std::string> revocation_reasons;
   std::uint32_t leader_shard_count = 1;
   SlotMarker marker{kLeader, Term(1)};
 
@@ -99,6 +100,7 @@ class SlotMarkerTest : public ShortLeaseFixture {
       execute(command);
       if (command.has_revoke()) {
         revocation_times[HostId(command.revoke().host())] = time;
+        revocation_reasons[HostId(command.revoke().host())] = command.revoke().reason();
       }
     }
     for (const auto& [host, request] : marker.take_requests()) {
@@ -195,6 +197,8 @@ TEST_F(SlotMarkerTest, StalledStoreDelaysOnlyItsHostsUntilFiveSecondsAfterItsRet
   stores[kPool].stall_end = 26s;
   expect_revocation_at(kFirstHost, 31s);
   expect_revocation_at(kSecondHost, 11s);
+  EXPECT_EQ(revocation_reasons[kFirstHost],
+            revocation_reasons[kSecondHost] + "; datastore id 1 answered no probe for 23500 ms");
 }
 
 TEST_F(SlotMarkerTest, InactivePlacementGroupDelaysOnlyTheHostWhoseSlotItHolds) {
