@@ -11,6 +11,7 @@ import pytest
 
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
+from qfence_lab.live import wait_until
 
 HOSTS_PER_RACK = int(os.environ.get("QFENCE_SHORT_LEASE_HOSTS_PER_RACK", "0"))
 # Small labs share the machine, so their faults end this long before the limit.
@@ -76,6 +77,30 @@ def test_silent_hosts_are_recovered_before_the_long_lease_ends(run_lab, name):
     assert_recovered_early(evidence, evidence.faults[0])
 
 
+def test_two_failures_in_a_row_leave_90_seconds_for_the_boot(start_lab):
+    lab = start_lab(make_document())
+    wait_until(lambda: all(host["failover"]["lease"] == "short"
+                           for name, host in lab.get_hosts().items() if name != "witness"))
+    hosts = [lab.get_leader()]
+    name = next(name for name, vm in lab.get_vms().items() if vm["host"] == hosts[0])
+
+    def find_new_host():
+        vm = lab.get_json(f"/v1/vms/{name}", via="witness")["vm"]
+        return vm["host"] if vm["state"] == "running" and vm["host"] not in hosts else None
+
+    for _ in range(2):
+        lab.inject("crash", hosts=[hosts[-1]], silent=True)
+        hosts.append(wait_until(find_new_host, 120))
+    evidence = lab.stop()
+
+    faults = evidence.get_faults("crash")
+    assert [instance.host for instance in evidence.instances[name]] == hosts
+    assert {row["host"] for row in evidence.get_host_events("short_lease_expired")} == {*hosts[:2]}
+    outage_s = (evidence.instances[name][-1].open_ns - faults[0]["applied_ns"]) / NS_PER_S
+    print(f"outage_s: {outage_s:.1f}")
+    assert outage_s <= 30 + 2 * SLACK_S
+
+
 def test_host_that_reaches_its_storage_keeps_the_long_lease(run_lab):
     evidence = run_lab(make_document(), duration_s=FAULT_S + LONG_LEASE_S + 7,
                        events=[make_event(FAULT_S, "partition", hosts=["leader-rack"])])
@@ -105,8 +130,8 @@ TOLERATED_FAULTS = {
 def test_tolerated_fault_restarts_no_vm_and_delays_no_later_recovery(run_lab, name):
     events, may_pause = TOLERATED_FAULTS[name]
     end_s = FAULT_S + events[0]["for_s"] + events[0].get("delay_ms", 0) / 1000
-    # A fault of every host may end unevenly, so a grace period follows it.
-    crash_s = end_s + (30 if events[0]["hosts"] == ["all"] else 5 + SLACK_S)
+    # A stall of the whole cluster network may end unevenly, so a grace period follows it.
+    crash_s = end_s + (30 if events[0]["action"] == "blackout" else 5 + SLACK_S)
     evidence = run_lab(make_document(), duration_s=crash_s + 20, events=[
         *events, make_event(crash_s, "crash", hosts=["r2-h1"], silent=True)])
 

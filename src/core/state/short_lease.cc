@@ -109,12 +109,16 @@ bool has_slots(const Datastore& datastore, HostId host) {
 }
 
 // A host that reaches a guest's storage, but no slot, would be paused and replaced while it works.
+// A mere loss of the datastore is no cause: the slot's writer has its own connection and probes,
+// and after a stall it returns seconds before the kernel's sessions do.
 LongLeaseCause find_long_lease_cause(const ClusterState& state, const Host& host, const Vm& vm) {
   LongLeaseCause cause;
   for (const DatastoreId id : get_datastores(state).get_vm_datastores(vm.id).current) {
     const Datastore& datastore = *get_datastores(state).find_datastore(id);
-    if (!has_slots(datastore, host.id) ||
-        datastore.get_attachment(host.id).health() != cluster_pb::Attachment::AVAILABLE) {
+    const cluster_pb::Attachment& attachment = datastore.get_attachment(host.id);
+    if (!has_slots(datastore, host.id) || attachment.is_closed() ||
+        (attachment.health() != cluster_pb::Attachment::AVAILABLE &&
+         attachment.health() != cluster_pb::Attachment::LOST)) {
       cause.set_kind(has_slots(datastore, host.id) ? LongLeaseCause::DATASTORE_UNAVAILABLE
                                                    : LongLeaseCause::DATASTORE_WITHOUT_SLOT);
       const std::string error = explain_missing_slots(datastore, host.id);

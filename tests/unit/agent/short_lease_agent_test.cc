@@ -73,7 +73,10 @@ TEST_F(ShortLeaseAgentTest, UsesOnlyTheStoresOfItsGuests) {
   set_health("r1-h1", 1, "LOST");
   begin_generation();
   EXPECT_EQ(*get_record().stores, (Stores{{2, 0}}));
-  set_health("r1-h1", 2, "LOST");
+  set_health("r1-h1", 2, "LOST");  // The watchdog's own probes of the slot decide.
+  run_agent();
+  EXPECT_EQ(get_record().phase, ShortLeasePhase::kEnabled);
+  set_health("r1-h1", 2, "UNUSABLE");
   run_agent();
   EXPECT_EQ(get_record().phase, ShortLeasePhase::kDisabled);
   EXPECT_TRUE(policy.slots.empty());

@@ -141,6 +141,21 @@ TEST_P(ShortLeaseToleranceTest, DelayOnBothNetworksPausesNothingWithIpmi) {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, ShortLeaseToleranceTest, combine_layouts(), get_layout_name);
 
+// The slot's writer reconnects at once. The kernel's iSCSI sessions take several seconds longer.
+TEST(ShortLeaseSequenceTest, DatastoreThatReturnsLateFromAStallDelaysNoRecovery) {
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ShortLeaseCluster cluster(make_short_lease_options(seed));
+    cluster.add_guests();
+    const HostId host = cluster.find_follower();
+    cluster.advance_time(cluster.get_environment().random.draw_duration(0s, 1s));
+    cluster.get_rbd_storage().cut_host(host, 9s + seed * 500ms);
+    cluster.advance_time(1s);  // So a probe is pending.
+    expect_tolerance(cluster, {host}, cut_both_networks, 8s, Tolerance::kNoRestart);
+    EXPECT_LE(cluster.measure_failover_ms({host}), 12500);
+  }
+}
+
 struct ToleratedFault {
   const char* name;
   Fault inject;
