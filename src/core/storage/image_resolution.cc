@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "core/state/datastores/slot_volume.h"
 #include "core/storage/datastore_agent.h"
 #include "core/storage/image_labels.h"
 #include "formats/domain_xml/disk_elements.h"
@@ -62,6 +63,9 @@ storage_pb::Request make_image_request(const ImageRound& round, const Vm& vm,
       round.state.has_feature_version(3) && query.image().role() == ResolvedImage::BACKING &&
       (record == nullptr || (record->role() == cluster_pb::Image::BACKING &&
                              !record->was_written() && !record->resolved().is_local())));
+  for (std::string& volume : list_labelled_slot_volumes(round.state)) {
+    sent.add_slot_volumes(std::move(volume));
+  }
   if (datastore != nullptr) {
     sent.set_datastore_name(datastore->get_name());
     sent.set_datastore_path(datastore->spec.path());

@@ -115,6 +115,23 @@ std::string find_overlap_with_timeout(const ImageQuery& query,
   return {};
 }
 
+// The state compares only names, and a device has many.
+Status check_slot_volumes(const ImageQuery& query, const ImageFacts& facts) {
+  if (!facts.canonical_path().starts_with("/dev/")) {
+    return {};
+  }
+  for (const std::string& volume : query.slot_volumes()) {
+    ImageQuery other;
+    other.mutable_image()->set_source(volume);
+    if (const Result<ImageFacts> slots = resolve_image(other);
+        slots && have_overlap(facts.image(), slots->image())) {
+      return make_error(ErrorCode::kConflict, "disk {} is the slot_volume {} of a datastore",
+                        query.image().source(), volume);
+    }
+  }
+  return {};
+}
+
 Status compare_sources(const ImageQuery& query, ImageFacts& facts) {
   if (query.image().role() != cluster_pb::ResolvedImage::TOP) {
     facts.set_overlapping_source(find_overlap_with_timeout(query, facts.image()));
@@ -138,6 +155,7 @@ Result<ImageFacts> run_image_query(const ImageQuery& query) {
   }
   Result<ImageFacts> facts = resolve_image(query);
   QFENCE_RETURN_IF_ERROR(facts);
+  QFENCE_RETURN_IF_ERROR(check_slot_volumes(query, *facts));
   if (query.may_be_template() && facts->image().is_local() &&
       facts->image().storage_key().starts_with("file:")) {
     QFENCE_RETURN_IF_ERROR(set_content_key(*facts));

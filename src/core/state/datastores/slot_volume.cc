@@ -156,6 +156,19 @@ Status check_disk_is_no_slot_volume(const ClusterState& state, const std::string
   return {};
 }
 
+std::vector<std::string> list_labelled_slot_volumes(const ClusterState& state) {
+  std::vector<std::string> volumes;
+  for (const Datastore& datastore : get_datastores(state).datastores) {
+    if (!datastore.spec.slot_volume().empty() &&
+        std::ranges::any_of(datastore.attachments, [](const cluster_pb::Attachment& attachment) {
+          return !attachment.slot_volume().location().empty();
+        })) {
+      volumes.push_back(datastore.spec.slot_volume());
+    }
+  }
+  return volumes;
+}
+
 std::set<std::string> list_possible_volume_aliases(const ClusterState& state,
                                                    const Datastore& datastore) {
   std::set<std::string> devices;

@@ -29,6 +29,8 @@ Status check_slot_volume_is_unused(const ClusterState& state,
                                    const cluster_pb::DatastoreSpec& spec);
 // Fails if the WritableDisk::identity `disk` is the slot volume of a datastore.
 Status check_disk_is_no_slot_volume(const ClusterState& state, const std::string& disk);
+// The slot volumes that are in use. One that was refused may be a VM's disk, which keeps starting.
+std::vector<std::string> list_labelled_slot_volumes(const ClusterState& state);
 // The disks of VMs that only a host can tell apart from a slot volume.
 std::set<std::string> list_possible_volume_aliases(const ClusterState& state,
                                                    const Datastore& datastore);
