@@ -2,7 +2,8 @@
  *
  * The old instance never stops: the storage has lost its host's win. It has a disk and one further
  * image, of any kind. On NFS the fence frees its locks and rejects each write under a lost lock,
- * but it can take new locks. On Ceph the fence rejects the clients that an inspection has listed.
+ * but it can take new locks. That server need not hold the disk, and its fence can be confirmed
+ * without an effect. On Ceph the fence rejects the clients that an inspection has listed.
  * A marked shard rejects a lower epoch than the successor's; another NBD server need not.
  *
  * Property: once the successor has opened the image, no write of the old instance changes it.
@@ -16,7 +17,7 @@ mtype = { nfs_nvram, rbd_nvram, tpm_state, nfs_backing, rbd_backing, shard_expor
 mtype = { unlocked, locked, lost };
 
 mtype kind, old_lock;
-bool has_version_3, is_inspected, is_client_listed, is_fenced, has_successor;
+bool has_version_3, is_inspected, is_client_listed, is_fenced, is_lock_freed, has_successor;
 
 bool has_second_writer, is_goal_reached;
 
@@ -52,9 +53,9 @@ proctype Cluster() {
      }
   :: d_step {
        has_version_3 && is_inspected && !is_fenced ->
-       is_fenced = true;
-       old_lock = (old_lock == locked -> lost : old_lock)
+       is_fenced = true
      }
+  :: d_step { is_fenced && old_lock == locked && !is_lock_freed -> old_lock = lost; is_lock_freed = true }
   :: d_step {
        is_fenced && IS_COVERED && (old_lock != locked || BUG == successor_ignores_lock) ->
        has_successor = true;

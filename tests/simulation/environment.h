@@ -28,6 +28,7 @@ struct VmFault {
   bool survives_kill = false;
   bool has_queued_write = false;  // It can land at any time after a kill.
   bool hangs_transfer = false;    // Of a live migration.
+  bool ignores_epochs = false;    // Its NBD server does, whatever storage_enforces_epochs says.
 };
 
 // What all simulated hosts of one run share.

@@ -16,6 +16,10 @@ bool lists_client(const cluster_pb::StorageFence& fence, const std::string& imag
   });
 }
 
+bool has_nvram_on_nfs(const Vm& vm) {
+  return vm.spec->libvirt_xml().find("<nvram>" + make_nfs_spec().path()) != std::string::npos;
+}
+
 // Whether a fence that rejects the disk's writes leaves that instance an image to write.
 bool has_unfenced_image(const cluster_pb::StorageFence& fence, const Vm& vm, Epoch epoch) {
   const std::string& xml = vm.spec->libvirt_xml();
@@ -55,6 +59,8 @@ std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::st
     firmware = fmt::format("<os><nvram>{}</nvram></os>", extra_source);
   } else if (extra_image == ExtraImage::kNvramElsewhere) {
     firmware = fmt::format("<os><nvram>/nvram/{}</nvram></os>", vm);
+  } else if (extra_image == ExtraImage::kNvramOnNfs) {
+    firmware = fmt::format("<os><nvram>{}/{}</nvram></os>", make_nfs_spec().path(), vm);
   }
   return fmt::format("<domain>{}<devices><disk><source {}/{}'/>{}</disk></devices></domain>",
                      firmware, source, vm,
@@ -163,7 +169,9 @@ void SimulatedStorage::execute_nfs_request(const storage_pb::Request& request,
       reply.set_error("QEMU holds no lock");
       return;
     }
-    environment_.writes.record_lock(vm, writers.back().epoch);
+    if (request.inspect().disks(0) != request.inspect().nvram()) {
+      environment_.writes.record_lock(vm, writers.back().epoch);
+    }
   } else if (fence.has_nfs_replacement()) {
     *reply.mutable_spent_replacement() = fence.nfs_replacement();
     std::uint64_t& unconfirmed_id = unconfirmed_client_ids_[fence.nfs_client().owner()];
@@ -228,6 +236,10 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
                          environment_.vm_faults[vm.get_name()].has_queued_write,
                      "cascade: a storage fence hits {} on healthy host {}", vm.get_name(),
                      writer.host);
+      if (has_nvram_on_nfs(vm)) {
+        environment_.writes.record_partial_exclusion(vm.get_name(), writer.epoch, spec_.name());
+        continue;
+      }
       if (has_unfenced_image(fence, vm, writer.epoch) &&
           environment_.writes.has_lost_win(writer.host, writer.incarnation)) {
         continue;  // It can still write that image.

@@ -18,6 +18,7 @@ enum class ExtraImage {
   kNvramOnDatastore,
   kNvramElsewhere,  // No storage fence covers it.
   kBackingImage,    // On the disk's datastore, and the target of a block commit.
+  kNvramOnNfs,      // On the datastore make_nfs_spec(), which does not hold the disk.
 };
 
 // Of a guest whose one disk is on the datastore `spec`.

@@ -536,7 +536,7 @@ void SimulatedWatchdog::schedule_effect(ProcessKey key, Duration delay,
   });
 }
 
-void SimulatedWatchdog::schedule_after_fault(ProcessKey key, bool VmFault::* fault, Duration delay,
+void SimulatedWatchdog::schedule_after_fault(ProcessKey key, bool VmFault::*fault, Duration delay,
                                              const std::function<void(Process&)>& effect) {
   schedule_effect(key, delay, [this, key, fault, effect](Process& process) {
     if (environment_.vm_faults[process.spec->name()].*fault ||
@@ -566,7 +566,8 @@ void SimulatedWatchdog::update_writing(ProcessKey key, Process& process, Duratio
   if (is_writing) {
     environment_.writes.record_first_write(
         process.spec->name(), host_, process.incarnation, key.second,
-        process.spec->libvirt_xml().empty() || process.spec->storage_enforces_epochs());
+        (process.spec->libvirt_xml().empty() || process.spec->storage_enforces_epochs()) &&
+            !environment_.vm_faults[process.spec->name()].ignores_epochs);
     check_deadline();
   } else {
     environment_.writes.record_last_write(process.spec->name(), key.second, landing_delay);

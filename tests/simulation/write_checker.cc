@@ -65,6 +65,14 @@ void WriteChecker::record_last_write(const std::string& disk, Epoch epoch, Durat
   }
 }
 
+void WriteChecker::record_partial_exclusion(const std::string& disk, Epoch epoch,
+                                            const std::string& datastore) {
+  if (first_excluding_datastores_.try_emplace({disk, epoch}, datastore).first->second !=
+      datastore) {
+    record_exclusion(disk, epoch);
+  }
+}
+
 void WriteChecker::record_deadline(HostId host, Incarnation incarnation, TrueTime deadline) {
   QFENCE_REQUIRE(!fences_.contains({host, incarnation}) || has_lost_win(host, incarnation),
                  "P2: host {} renewed incarnation {} after it was fenced", host, incarnation);

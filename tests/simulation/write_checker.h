@@ -34,6 +34,8 @@ class WriteChecker {
   void record_exit(const std::string& disk, Epoch epoch) { exits_.emplace(disk, epoch); }
   // The storage rejects the instance from now on, also its writes in flight.
   void record_exclusion(const std::string& disk, Epoch epoch) { exclusions_.emplace(disk, epoch); }
+  // The same on one of the instance's two datastores. It is excluded once both reject it.
+  void record_partial_exclusion(const std::string& disk, Epoch epoch, const std::string& datastore);
   // The instance has locked its disk on a file server, which rejects its writes in flight once a
   // successor has the lock. That does not stop it while it runs.
   void record_lock(const std::string& disk, Epoch epoch) { locks_.emplace(disk, epoch); }
@@ -64,6 +66,7 @@ class WriteChecker {
   const Scheduler& scheduler_;
   std::map<std::pair<std::string, Epoch>, TrueTime> launch_times_;
   std::set<std::pair<std::string, Epoch>> exclusions_;
+  std::map<std::pair<std::string, Epoch>, std::string> first_excluding_datastores_;
   std::set<std::pair<std::string, Epoch>> exits_;
   std::set<std::pair<std::string, Epoch>> locks_;
   std::map<std::string, std::vector<WriterRecord>> writers_;

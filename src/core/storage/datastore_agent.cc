@@ -261,7 +261,7 @@ DatastoreAgentOutput DatastoreAgent::take_output(const ClusterState& state, cons
   }
   for (const VmId id : running_vms) {
     const Vm& vm = *state.find_vm(id);
-    for (const DatastoreId datastore_id : table.get_vm_datastores(id).current) {
+    for (const DatastoreId datastore_id : list_fenced_datastores(state, vm)) {
       const Datastore& datastore = *table.find_datastore(datastore_id);
       if (datastore.spec.fencing() && is_available(datastore, host.id) &&
           vm.migration_phase == MigrationPhase::kNone &&
@@ -369,6 +369,8 @@ void DatastoreAgent::run_inspection(Round& round, const Datastore& datastore, co
   if (storage_pb::Request* request = start_request(
           round, datastore, task, is_inspected ? kReinspectionInterval : kInspectionInterval)) {
     request->mutable_inspect()->mutable_disks()->Assign(disks.begin(), disks.end());
+    request->mutable_inspect()->set_nvram(
+        round.state.get_data().definition_index.get_storage_profile(vm).nvram_image);
     if (const auto* previous = get_datastores(round.state).instances.find(vm.id.get_value());
         previous != nullptr && Epoch(previous->epoch()) < vm.epoch) {
       for (const cluster_pb::Inspection& inspection : previous->inspections()) {

@@ -70,7 +70,7 @@ LongLeaseText describe_long_lease(FenceGap gap) {
       return {"block_job", "it has a block job", "finish or abort the job"};
     case FenceGap::kUnfencedNvram:
       return {"unfenced_nvram", "no storage fence covers its UEFI variables",
-              "keep them and all disks on Ceph or NFSv4 datastores, with <nvram> beside a disk"};
+              "keep them on an NFSv4 datastore, or in the Ceph pool of one of its disks"};
     case FenceGap::kUnfencedBackingImage:
       return {"unfenced_backing_image", "no storage fence covers one of its backing images",
               "move that image to an NFSv4 datastore, use an RBD clone, or flatten the disk"};

@@ -51,7 +51,7 @@ class FileDriver : public StorageDriver {
 
   Status probe(const Request& request, Reply& reply) override {
     const std::filesystem::path root = request.spec().path();
-    struct stat status{};
+    struct stat status {};
     if (::stat(root.c_str(), &status) != 0) {
       return make_errno_error("access " + root.string());
     }
@@ -79,7 +79,8 @@ class FileDriver : public StorageDriver {
     const Result<NfsMount> mount = find_nfs_mount(request.spec().path());
     QFENCE_RETURN_IF_ERROR(mount);
     const auto& disks = request.inspect().disks();
-    QFENCE_RETURN_IF_ERROR(check_image_locks(*mount, {disks.begin(), disks.end()}));
+    QFENCE_RETURN_IF_ERROR(
+        check_image_locks(*mount, {disks.begin(), disks.end()}, request.inspect().nvram()));
     return check_lock_options(*mount);
   }
 
@@ -103,7 +104,7 @@ class FileDriver : public StorageDriver {
 
   std::unique_ptr<SlotStore> open_slot_store(const std::string& cluster_id) override {
     return spec_.type() == cluster_pb::DatastoreSpec::NFS
-               ? make_nfs_slot_store(spec_.path(), cluster_id)
+               ? make_nfs_slot_store(spec_.path(), cluster_id, SlotWinner::kMarked)
                : nullptr;
   }
 

@@ -30,7 +30,7 @@ int main(int argument_count, char** argument_values) try {
       parser, argument_count, argument_values, [&](const std::string& cluster_id) {
         SlotStores stores;
         stores.push_back(slot_volume.empty()
-                             ? make_nfs_slot_store(path, cluster_id)
+                             ? make_nfs_slot_store(path, cluster_id, SlotWinner::kAlive)
                              : make_iscsi_slot_store(
                                    slot_volume, std::bind_front(find_iscsi_volume, slot_volume),
                                    cluster_id, volume_id, extents));

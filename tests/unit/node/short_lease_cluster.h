@@ -64,8 +64,10 @@ class ShortLeaseCluster : public RunningCluster {
                              cluster_pb::DatastoreSpec datastore = make_rbd_spec())
       : RunningCluster(options), storage_(*this, std::move(datastore)) {
     get_environment().are_guest_freezes_safe = true;
-    get_environment().handle_storage_request =
-        std::bind_front(&SimulatedStorage::handle_request, &storage_);
+    get_environment().handle_storage_request = [this](const storage_pb::Request& request,
+                                                      const StorageReplyHandler& respond) {
+      (request.datastore() == 1 ? storage_ : nvram_storage_).handle_request(request, respond);
+    };
     wait_for_generations();
   }
 
@@ -73,6 +75,9 @@ class ShortLeaseCluster : public RunningCluster {
   void add_guests(ExtraImage extra_image = ExtraImage::kNone) {
     cluster_pb::Command command;
     *command.mutable_apply_vms()->add_datastores() = storage_.get_spec();
+    if (extra_image == ExtraImage::kNvramOnNfs) {
+      *command.mutable_apply_vms()->add_datastores() = nvram_storage_.get_spec();
+    }
     commit_change(find_leader(), command);
     advance_time(3s);
     for (const HostId host : list_hypervisors()) {
@@ -87,6 +92,7 @@ class ShortLeaseCluster : public RunningCluster {
   }
 
   SimulatedStorage& get_rbd_storage() { return storage_; }
+  SimulatedStorage& get_nvram_storage() { return nvram_storage_; }
 
   static std::string get_guest_name(HostId initial_host) {
     return fmt::format("guest{}", initial_host);
@@ -156,6 +162,7 @@ class ShortLeaseCluster : public RunningCluster {
 
  private:
   SimulatedStorage storage_;
+  SimulatedStorage nvram_storage_{*this, make_nfs_spec()};
 };
 
 }  // namespace qfence

@@ -363,6 +363,46 @@ TEST(ShortLeaseRulesTest, FenceListsTheClientOfTheUefiVariables) {
   });
 }
 
+TEST(ShortLeaseRulesTest, CephGuestWaitsForTheFenceOfItsUefiVariablesOnNfs) {
+  expect_mutant_caught("short_lease_nvram_datastore_ignored", [] {
+    ShortLeaseCluster cluster;
+    cluster.add_guests(ExtraImage::kNvramOnNfs);
+    cluster.get_nvram_storage().set_fence_delay(5s);
+    const HostId host = isolate_host_and_lose_its_wins(cluster);
+    EXPECT_LT(cluster.measure_recovery({cluster.get_guest_name(host)}), 20s);
+  });
+}
+
+TEST(ShortLeaseRulesTest, NamedNbdServerCountsOnlyIfItIsAShardOfTheHost) {
+  expect_mutant_caught("short_lease_unlisted_server_counts", [] {
+    ShortLeaseCluster cluster;
+    for (const HostId host : cluster.list_hypervisors()) {
+      cluster.get_host(host).get_daemon().run_on_node([](Node& node, MonotonicTime /*now*/) {
+        node.handle_hypervisor_status({.offers = {"shard shard:10809"}});
+      });
+    }
+    cluster_pb::Command command;
+    for (const char* server : {"shard", "filer"}) {
+      cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
+          make_vm_spec(server, 512);
+      spec.add_initial_hosts(make_host_spec(cluster.find_follower()).name());
+      spec.set_storage_enforces_epochs(true);
+      spec.set_libvirt_xml(
+          fmt::format("<domain><devices><disk type='network'><source protocol='nbd' name='{0}'>"
+                      "<host name='{0}'/></source></disk></devices></domain>",
+                      server));
+    }
+    cluster.get_environment().vm_faults["filer"].ignores_epochs = true;
+    cluster.commit_change(cluster.find_leader(), command);
+    cluster.advance_time(8s);
+    const TrueTime fault_time = cluster.get_time();
+    isolate_host_and_lose_its_wins(cluster);
+    EXPECT_LT(cluster.measure_recovery({"shard"}), 15s);
+    cluster.measure_recovery({"filer"});
+    EXPECT_GT(cluster.get_time() - fault_time, 45s);
+  });
+}
+
 TEST(ShortLeaseRulesTest, VmWithAWritableBackingImageOnCephWaitsForTheLongLease) {
   expect_mutant_caught("short_lease_backing_image_ignored", [] {
     ShortLeaseCluster cluster;

@@ -158,6 +158,43 @@ TEST_F(NfsFenceTest, CoversUefiVariablesBesideADiskOnceTheirLockIsInspected) {
   EXPECT_EQ(get_host("r1-h1").state, HostState::kFenced);
 }
 
+TEST_F(NfsFenceTest, CoversUefiVariablesOfACephGuestOnceBothFencesAreConfirmed) {
+  execute("disable_vm { vm: 'db' }");
+  settle();
+  start_vm("uefi", "r1-h1", 512,
+           make_domain("<os><nvram>/srv/a.fd</nvram></os>" + make_rbd_disk("fast/a")));
+  const auto report_inspection = [&](int datastore, std::string_view fields) {
+    return is_accepted("report_datastore",
+                       fmt::format("datastore: {} instance {{ vm: {} epoch: {} {} }}", datastore,
+                                   get_vm("uefi").id, get_vm("uefi").epoch, fields));
+  };
+  ASSERT_TRUE(report_inspection(1, "disks: 'rbd:fast/a' images { id: 'a' clients: 'c' }"));
+  EXPECT_EQ(find_fence_gap(get_state(), get_host("r1-h1"), get_vm("uefi")), FenceGap::kUninspected);
+  ASSERT_TRUE(report_inspection(3, "disks: '/srv/a.fd'"));
+  set_health("r1-h2", 3, "LOST");
+  EXPECT_FALSE(has_lost_storage(get_state(), get_vm("uefi"), get_host("r1-h2")));
+  fence_early();
+  ASSERT_TRUE(is_accepted("report_datastore",
+                          "datastore: 1 fence_result { host: 1 incarnation: 1 }", "r2-h1"));
+  EXPECT_TRUE(is_on_failed_host("uefi"));
+  ASSERT_TRUE(report_step("added_replacement { client_id: 7 }"));
+  ASSERT_TRUE(report_step("spent_replacement { client_id: 7 }"));
+  EXPECT_FALSE(is_on_failed_host("uefi"));
+}
+
+// swtpm locks a file in its directory, which would delay the successor by the server's lease.
+TEST_F(NfsFenceTest, FreesTheLocksOfACephGuestWithATpm) {
+  execute("disable_vm { vm: 'db' }");
+  settle();
+  start_vm("windows", "r1-h1", 512,
+           make_domain("<devices><tpm><backend type='emulator'/></tpm></devices>" +
+                       make_rbd_disk("fast/a")));
+  fence_early();
+  ASSERT_TRUE(report_step("added_replacement { client_id: 7 }"));
+  ASSERT_TRUE(report_step("spent_replacement { client_id: 7 }"));
+  EXPECT_TRUE(is_on_failed_host("windows"));
+}
+
 TEST_F(NfsFenceTest, CoversOnlyTheFurtherImagesThatALockOrCephProtects) {
   const auto make_overlay = [](std::string_view source) {
     return fmt::format(

@@ -29,14 +29,16 @@ bool are_disks_fenceable(const DatastoreTable& table, const WritableDiskSet& dis
 }
 
 // QEMU writes the variables through the page cache, whose pages an NFS lock covers. On a logical
-// unit they could be written after the host has registered again.
+// unit they could be written after the host has registered again. On Ceph a launch awaits their
+// inspection, and a destination need reach only the datastores of the disks.
 DatastoreId find_nvram_datastore(const DatastoreTable& table, const std::string& image,
                                  const std::vector<DatastoreId>& disk_datastores) {
   const Datastore* datastore = image.empty() ? nullptr : table.find_disk_datastore(image);
-  return datastore != nullptr && datastore->spec.type() != cluster_pb::DatastoreSpec::SCSI &&
-                 std::ranges::binary_search(disk_datastores, datastore->id)
-             ? datastore->id
-             : DatastoreId();
+  const bool is_covered = datastore != nullptr && datastore->spec.fencing() &&
+                          (datastore->spec.type() == cluster_pb::DatastoreSpec::NFS ||
+                           (datastore->spec.type() == cluster_pb::DatastoreSpec::RBD &&
+                            std::ranges::binary_search(disk_datastores, datastore->id)));
+  return is_covered ? datastore->id : DatastoreId();
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ struct VmDatastores {
   bool is_fenceable = false;
   bool has_default_tpm = false;        // Overrides is_fenceable from feature version 2.
   bool has_secondary_storage = false;  // Overrides is_fenceable from feature version 3.
-  // The element of `current` whose fence covers the UEFI variables, if is_fenceable is false only
-  // because of them. Counts from feature version 3.
+  // The datastore whose fence covers the UEFI variables, if is_fenceable is false only because of
+  // them. Counts from feature version 3.
   DatastoreId nvram_datastore;
 
   bool operator==(const VmDatastores&) const = default;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/storage_access.h"
 
 namespace qfence {
@@ -44,10 +45,13 @@ const cluster_pb::NfsClient* find_nfs_client(const Datastore& datastore, HostId 
              : nullptr;
 }
 
-bool uses_datastore(const ClusterState& state, const Host& host, DatastoreId datastore) {
+bool may_hold_locks(const ClusterState& state, const Host& host, const Datastore& datastore) {
   return std::ranges::any_of(*host.vm_ids, [&](VmId id) {
-    return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).required,
-                                      datastore);
+    const Vm& vm = *state.find_vm(id);
+    const StorageProfile& profile = state.get_data().definition_index.get_storage_profile(vm);
+    return std::ranges::binary_search(get_required_datastores(state, vm), datastore.id) ||
+           contains_disk(datastore.spec, profile.nvram_image) ||
+           profile.gap == FenceGap::kStateOutsideDisks;
   });
 }
 

@@ -19,8 +19,9 @@ namespace qfence {
 
 // Returns nullptr unless `host` can be fenced on the NFS datastore `datastore`.
 const cluster_pb::NfsClient* find_nfs_client(const Datastore& datastore, HostId host);
-// Whether a VM of `host` has a disk on `datastore`, or will have one.
-bool uses_datastore(const ClusterState& state, const Host& host, DatastoreId datastore);
+// Whether a VM of `host` may hold a lock on `datastore` that its successor needs: that of a disk,
+// of its UEFI variables, or of state whose location the definition does not show, such as a TPM's.
+bool may_hold_locks(const ClusterState& state, const Host& host, const Datastore& datastore);
 
 enum class NfsFenceProgress {
   kContinues,  // The result has no effect besides the one on the fence's record.

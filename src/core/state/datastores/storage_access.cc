@@ -22,6 +22,16 @@ std::int64_t get_settled_ms(const Datastore& datastore, HostId host) {
 
 }  // namespace
 
+std::vector<DatastoreId> list_fenced_datastores(const ClusterState& state, const Vm& vm) {
+  const VmDatastores& datastores = get_datastores(state).get_vm_datastores(vm.id);
+  std::vector<DatastoreId> ids = datastores.current;
+  if (const DatastoreId id = datastores.nvram_datastore;
+      id.is_set() && state.has_feature_version(3) && !std::ranges::binary_search(ids, id)) {
+    ids.insert(std::ranges::upper_bound(ids, id), id);
+  }
+  return ids;
+}
+
 const Datastore* find_unavailable_datastore(const ClusterState& state,
                                             const std::vector<DatastoreId>& datastores,
                                             HostId host) {

@@ -22,6 +22,10 @@ inline const std::vector<DatastoreId>& get_required_datastores(const ClusterStat
   return get_datastores(state).get_vm_datastores(vm.id).required;
 }
 
+// The datastores on which the current instance of `vm` is inspected and fenced, ascending: those of
+// its disks, and that of its UEFI variables. The loss of the latter alone moves no VM.
+std::vector<DatastoreId> list_fenced_datastores(const ClusterState& state, const Vm& vm);
+
 // Returns one of `datastores` on which `host` may start no VM, or nullptr.
 const Datastore* find_unavailable_datastore(const ClusterState& state,
                                             const std::vector<DatastoreId>& datastores,

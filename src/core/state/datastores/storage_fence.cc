@@ -71,7 +71,7 @@ void close_instance(Transaction& transaction, const Vm& vm) {
   InstanceRecord& record = get_mutable_instance(transaction, vm.id);
   const DatastoreTable& table = get_datastores(transaction.get_state());
   record.set_is_closed(true);
-  for (const DatastoreId id : table.get_vm_datastores(vm.id).current) {
+  for (const DatastoreId id : list_fenced_datastores(transaction.get_state(), vm)) {
     if (needs_fence_action(*table.find_datastore(id))) {
       record.add_awaited_datastores(id.get_value());
     } else if (transaction.get_state().has_feature_version(3)) {
@@ -277,7 +277,7 @@ void request_storage_fences(Transaction& transaction, HostId host_id) {
     const bool has_key = datastore.spec.type() == DatastoreSpec::SCSI &&
                          datastore.attachments.find(host_id.get_value()) != nullptr;
     const cluster_pb::NfsClient* client = find_nfs_client(datastore, host_id);
-    if (client != nullptr && uses_datastore(state, host, datastore.id)) {
+    if (client != nullptr && may_hold_locks(state, host, datastore)) {
       *fence.mutable_nfs_client() = *client;
       // Two fences of one client would discard each other's replacement.
       if (const auto [first, is_new] =
@@ -304,7 +304,7 @@ void fence_hung_instances(Transaction& transaction, HostId host_id) {
   const Host host = *state.find_host(host_id);  // A copy, because each stop changes vm_ids.
   for (const VmId vm_id : *host.vm_ids) {
     const Vm& vm = *state.find_vm(vm_id);
-    const std::vector<DatastoreId> ids = get_datastores(state).get_vm_datastores(vm_id).current;
+    const std::vector<DatastoreId> ids = list_fenced_datastores(state, vm);
     if (vm.host != host_id || vm.state != VmState::kStopping || !vm.is_overdue() ||
         !vm.target_host.is_set() || vm.migration_phase != MigrationPhase::kNone ||
         !has_storage_barrier(state, vm) || !can_close_attachments(state, host, ids)) {
@@ -436,7 +436,8 @@ bool has_storage_barrier(const ClusterState& state, const Vm& vm) {
   }
   const bool is_fenceable = datastores.is_fenceable ||
                             (datastores.nvram_datastore.is_set() && state.has_feature_version(3));
-  return is_fenceable && std::ranges::all_of(datastores.current, [&](DatastoreId id) {
+  return is_fenceable &&
+         std::ranges::all_of(list_fenced_datastores(state, vm), [&](DatastoreId id) {
            const Datastore& datastore = *table.find_datastore(id);
            // An alias registers the same key, and its guests would be rejected by a fence too.
            return table.is_inspected(vm, id) &&

@@ -161,9 +161,9 @@ Result<NfsStatus> NfsSession::call_operations(std::vector<NfsOperation> operatio
   operations.insert(operations.begin(),
                     {kSequence, encode_arguments, [](XdrStream& stream) { stream.skip_words(9); }});
   Result<NfsStatus> status = connection_.call_operations(operations);
-  // SEQUENCE returns neither of these errors, so it has advanced the slot.
-  is_usable_ =
-      status == NfsStatus::kOk || status == NfsStatus::kNoent || status == NfsStatus::kExist;
+  // SEQUENCE returns none of these errors, so it has advanced the slot.
+  is_usable_ = status == NfsStatus::kOk || status == NfsStatus::kNoent ||
+               status == NfsStatus::kExist || status == NfsStatus::kGrace;
   if (status && !is_usable_) {
     destroy_session(connection_, id_);
     destroy_record(connection_, record_);

@@ -70,8 +70,12 @@ Status NfsDirectory::remove_subdirectory(const std::string& name) const {
   const Result<std::vector<std::string>> entries = directory->list_names();
   QFENCE_RETURN_IF_ERROR(entries);
   for (const std::string& entry : *entries) {
-    QFENCE_RETURN_IF_ERROR(directory->call_operations({make_name_operation(kRemove, entry)}));
+    QFENCE_RETURN_IF_ERROR(directory->remove_entry(entry));
   }
+  return remove_entry(name);
+}
+
+Status NfsDirectory::remove_entry(const std::string& name) const {
   return call_operations({make_name_operation(kRemove, name)});
 }
 
@@ -126,10 +130,17 @@ Status NfsDirectory::update_modification_time() const {
 }
 
 Status NfsDirectory::call_operations(std::vector<NfsOperation> operations) const {
+  const bool is_removal = operations.back().opcode == kRemove;
   operations.insert(operations.begin(), handle_.empty() ? NfsOperation{kPutRootHandle}
                                                         : make_name_operation(kPutHandle, handle_));
   const Result<NfsStatus> status = session_->call_operations(std::move(operations));
   QFENCE_RETURN_IF_ERROR(status);
+  if (is_removal) {
+    return {};
+  }
+  if (*status == NfsStatus::kGrace) {
+    return make_nfs_error("access the slots", *status);
+  }
   if (*status == NfsStatus::kNoent) {
     return make_error(ErrorCode::kNotFound, "the NFS server lacks a name below {}", path_.string());
   }

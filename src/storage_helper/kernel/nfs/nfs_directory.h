@@ -17,7 +17,9 @@ class NfsDirectory {
   Result<NfsDirectory> open_directory(const std::filesystem::path& path) const;
   // Like open_directory(), and creates each missing level.
   Result<NfsDirectory> create_directories(const std::filesystem::path& path) const;
-  // Removes a subdirectory that has only files and links.
+  // Also succeeds if `name` is missing, or stays because the server is in its grace period.
+  Status remove_entry(const std::string& name) const;
+  // The same for a subdirectory that has only files and links.
   Status remove_subdirectory(const std::string& name) const;
   // Leaves an existing entry of that name unchanged, and succeeds.
   Status create_link(const std::string& name, const std::string& target) const;

@@ -20,7 +20,7 @@ constexpr std::uint64_t kWriteByte = 101;
 constexpr std::uint64_t kUnsharedWriteByte = 201;
 
 Result<struct statx> read_mount_status(const std::filesystem::path& path) {
-  struct statx status{};
+  struct statx status {};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID | STATX_INO, &status) != 0) {
     return make_errno_error("access " + path.string());
   }
@@ -186,7 +186,8 @@ std::uint32_t read_server_lease_ms(const NfsMount& mount) {
   return 0;
 }
 
-Status check_image_locks(const NfsMount& mount, const std::vector<std::string>& images) {
+Status check_image_locks(const NfsMount& mount, const std::vector<std::string>& images,
+                         const std::string& nvram) {
   bool excludes_successor = images.empty();
   for (const std::string& image : images) {
     const Result<struct statx> status = read_mount_status(image);
@@ -199,7 +200,7 @@ Status check_image_locks(const NfsMount& mount, const std::vector<std::string>& 
     if (!is_exclusive && !is_byte_locked(*status, kWriteByte)) {
       return make_error(ErrorCode::kConflict, "QEMU holds no lock on {}", image);
     }
-    excludes_successor |= is_exclusive;
+    excludes_successor |= is_exclusive || images == std::vector{nvram};
   }
   return excludes_successor ? Status()
                             : make_error(ErrorCode::kConflict,

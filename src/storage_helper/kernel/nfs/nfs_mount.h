@@ -46,7 +46,9 @@ Status check_lock_options(const NfsMount& mount);
 std::uint32_t read_server_lease_ms(const NfsMount& mount);
 // Succeeds if `images` lie on `mount`, a QEMU on this host has locked each, and it excludes other
 // writers from at least one. A client loses all of its locks at once. QEMU's lock on UEFI variables
-// excludes nobody, but the server rejects their writes once it is lost.
-Status check_image_locks(const NfsMount& mount, const std::vector<std::string>& images);
+// excludes nobody, but the server rejects their writes once it is lost. If `nvram` is the only
+// image, its lock suffices, because the successor's evict_predecessor() awaits it.
+Status check_image_locks(const NfsMount& mount, const std::vector<std::string>& images,
+                         const std::string& nvram);
 
 }  // namespace qfence

@@ -30,13 +30,24 @@ Status remove_earlier_slots(NfsDirectory& host_directory, std::uint64_t incarnat
   return {};
 }
 
+// A win needs an inode and an entry, which a full export refuses while it still accepts the guests'
+// writes and a SETATTR. The leader omits this, since a failed mark only means the long lease.
+Status test_link_creation(const NfsDirectory& slot) {
+  constexpr const char* kScratchName = "probe";
+  return slot.create_link(kScratchName, kScratchName).and_then([&] {
+    return slot.remove_entry(kScratchName);
+  });
+}
+
 // The status of a creation does not decide, because an earlier copy of the request may have
 // succeeded. That copy's link may not be durable yet, so a durable write precedes the answer.
-Result<SlotValue> update_slot(NfsDirectory& slot, const SlotOperation& operation) {
+Result<SlotValue> update_slot(NfsDirectory& slot, const SlotOperation& operation, SlotWinner side) {
   if (const std::optional<SlotValue> value = operation.get_new_value()) {
     QFENCE_RETURN_IF_ERROR(
         slot.create_link(std::to_string(value->generation),
                          value->winner == SlotWinner::kAlive ? kAliveTarget : kMarkedTarget));
+  } else if (side == SlotWinner::kAlive) {
+    QFENCE_RETURN_IF_ERROR(test_link_creation(slot));
   }
   QFENCE_RETURN_IF_ERROR(slot.update_modification_time());
   const Result<std::vector<std::string>> names = slot.list_names();
@@ -60,16 +71,17 @@ Result<SlotValue> update_slot(NfsDirectory& slot, const SlotOperation& operation
 // One session, which executes one request at a time.
 class NfsSlotClient {
  public:
-  NfsSlotClient(NfsDirectory root, const std::string& cluster_id)
+  NfsSlotClient(NfsDirectory root, const std::string& cluster_id, SlotWinner side)
       : root_(std::move(root)),
-        cluster_path_(std::filesystem::path(".qfence/slots") / cluster_id) {}
+        cluster_path_(std::filesystem::path(".qfence/slots") / cluster_id),
+        side_(side) {}
 
   Result<SlotValues> execute_operations(const std::vector<SlotOperation>& operations) {
     const std::scoped_lock lock(mutex_);
     SlotValues values;
     for (const SlotOperation& operation : operations) {
       const Result<SlotValue> value = open_slot(operation).and_then(
-          [&](NfsDirectory slot) { return update_slot(slot, operation); });
+          [&](NfsDirectory slot) { return update_slot(slot, operation, side_); });
       if (!value && value.error().code != ErrorCode::kNotFound) {
         return tl::unexpected(value.error());
       }
@@ -94,6 +106,7 @@ class NfsSlotClient {
   std::mutex mutex_;
   NfsDirectory root_;
   std::filesystem::path cluster_path_;
+  SlotWinner side_;
 };
 
 // The lookup goes through the kernel's client, which hangs while the storage filter is closed.
@@ -119,7 +132,7 @@ class LocationCache {
 };
 
 Result<SlotExecutor> connect_client(const std::shared_ptr<LocationCache>& cache,
-                                    const std::string& cluster_id) {
+                                    const std::string& cluster_id, SlotWinner side) {
   const Result<NfsLocation> location = cache->find_location();
   QFENCE_RETURN_IF_ERROR(location);
   const auto session = NfsSession::open(location->server);
@@ -127,15 +140,15 @@ Result<SlotExecutor> connect_client(const std::shared_ptr<LocationCache>& cache,
   Result<NfsDirectory> root = NfsDirectory(*session).open_directory(location->path);
   QFENCE_RETURN_IF_ERROR(root);
   return std::bind_front(&NfsSlotClient::execute_operations,
-                         std::make_shared<NfsSlotClient>(std::move(*root), cluster_id));
+                         std::make_shared<NfsSlotClient>(std::move(*root), cluster_id, side));
 }
 
 }  // namespace
 
 std::unique_ptr<SlotStore> make_nfs_slot_store(const std::filesystem::path& path,
-                                               const std::string& cluster_id) {
+                                               const std::string& cluster_id, SlotWinner side) {
   const auto connect =
-      std::bind_front(connect_client, std::make_shared<LocationCache>(path), cluster_id);
+      std::bind_front(connect_client, std::make_shared<LocationCache>(path), cluster_id, side);
   return std::make_unique<HedgingSlotStore>(
       HedgingOptions{.store_name = path,
                      .write_interval = kNfsWriteInterval,
