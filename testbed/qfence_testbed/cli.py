@@ -83,7 +83,7 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
         command.add_argument("--no-datastores", dest="has_datastores", action="store_false",
                              help="declare no datastore, so that self-fencing is the only barrier")
         command.add_argument("--one-unit", dest="has_one_unit", action="store_true",
-                             help="iscsi: the disks and the slots are volumes of one logical unit")
+                             help="iscsi: the disks and the slots are LVM volumes on one unit")
         command.add_argument("--chap", dest="uses_chap", action="store_true",
                              help="iscsi: mutual CHAP, with other secrets for each host")
         command.add_argument("--nfs-lease-s", type=int, default=Options.nfs_lease_s,

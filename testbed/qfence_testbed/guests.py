@@ -38,7 +38,7 @@ def _format_further_images(testbed: Testbed, name: str) -> tuple[str, str]:
     nvram_type, nvram_source = testbed.storage.get_disk_source(f"{name}-nvram")
     firmware = f"""<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>
     <nvram type='{nvram_type}'>{nvram_source}</nvram>"""
-    return firmware, "" if nvram_type != "file" else f"""<disk type='file'>
+    return firmware, "" if testbed.options.storage != "nfs" else f"""<disk type='file'>
       <driver name='qemu' type='qcow2'/><target dev='vdb' bus='virtio'/>
       {testbed.storage.get_disk_source(f"{name}-overlay")[1]}
       <backingStore type='file'>

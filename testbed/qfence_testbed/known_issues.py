@@ -10,6 +10,7 @@ _PATTERNS = {
     "known-B1": ("true_reports", r"vm\d was reported as running .*; a majority had just returned"),
     "known-C5": ("no_collateral_damage", r"h\d was reset at [\d.]+ s, with unsent NFS writes"),
     "known-D6": ("P3", r".*; late only through the NFS server's lease"),
+    "testbed-6": ("scenario", r"the fence missed the write of a session that LIO is closing"),
     "testbed-3": ("scenario", r"h\d needed a drain to regain a fenced logical unit"),
 }
 

@@ -17,10 +17,11 @@ class Options:
     has_apparmor: bool = True
     settings: list[str] = field(default_factory=list)  # TOML lines for [settings].
     has_datastores: bool = True
-    has_one_unit: bool = False  # iSCSI: the disks and the slots are linear volumes of one unit.
+    has_one_unit: bool = False  # iSCSI: the disks and the slots are LVM volumes on one unit.
     uses_chap: bool = False  # iSCSI: mutual CHAP, with other secrets for each host.
     # iSCSI: the units get another vendor's id, and trust_abort. LIO still aborts nothing.
     trusts_abort: bool = False
+    has_nvram_on_nfs: bool = False  # Ceph: an NFS server holds the guests' UEFI variables.
     nfs_lease_s: int = 90
     guest: str = "boot-sector"
     are_guests_busy: bool = False  # A boot sector writes without a pause.

@@ -97,7 +97,7 @@ class NfsStorage(Storage):
 class IscsiStorage(Storage):
     """One LIO target, and two paths from each host. Each disk has a LUN, and so have the slots.
 
-    With has_one_unit, they are linear volumes of one LUN, and each portal has its own group.
+    With has_one_unit, they are LVM volumes on one LUN, and each portal has its own group.
     """
 
     probe_paths = [f"/dev/mapper/{_PROBE_DISK}"]
@@ -105,6 +105,7 @@ class IscsiStorage(Storage):
     TARGET = f"{_NAME_PREFIX}:vms"
     PORTALS = [get_address(network, SERVER.index) for network in STORAGE_NETWORKS]
     CHAP_PATH = "/etc/qfence/iscsi-chap.toml"
+    _LVM_HEADER_SIZE = 1 << 20
 
     @classmethod
     def get_initiator_name(cls, host: Machine) -> str:
@@ -114,7 +115,8 @@ class IscsiStorage(Storage):
                      work_directory: Path) -> None:
         if self.options.has_one_unit:
             contents = [(disk_directory / name).read_bytes() for name in self.disk_names]
-            (disk_directory / "vms").write_bytes(b"".join(contents) + bytes(DISK_SIZE))
+            (disk_directory / "vms").write_bytes(
+                b"".join([bytes(self._LVM_HEADER_SIZE), *contents, bytes(DISK_SIZE)]))
             for name in self.disk_names:
                 (disk_directory / name).unlink()
         _boot_server(disk_directory, image_directory, work_directory)
@@ -175,12 +177,20 @@ multipaths {{
             until [ $(multipathd show paths raw format %t | grep -c active) = \\
                     {len(self.PORTALS) * len(self._get_serial_numbers())} ]; do sleep 1; done
             udevadm settle""")
-        sector_count = DISK_SIZE // 512
         if self.options.has_one_unit:
-            host.run_script("\n".join(
-                f"dmsetup create vms-{name} --table "
-                f"'0 {sector_count} linear /dev/mapper/vms {index * sector_count}'"
-                for index, name in enumerate([*self.disk_names, _SLOT_VOLUME])))
+            self._activate_volumes(host)
+
+    def _activate_volumes(self, host: Machine) -> None:
+        """The first host lays the volumes over the disks that the unit already holds."""
+        if host == self.hosts[0]:
+            host.run_script(f"""
+                vgcreate --dataalignment {self._LVM_HEADER_SIZE}b vms /dev/mapper/vms
+                for name in {" ".join(self.disk_names)} {_SLOT_VOLUME}; do
+                  lvcreate --activate n --zero n --size {DISK_SIZE}b --name $name vms
+                done""")
+        host.run_script(f"""
+            until lvs vms/{_SLOT_VOLUME}; do sleep 2; done
+            vgchange --activate y vms""")
 
     def list_datastores(self) -> list[str]:
         options = " --trust-abort true" if self.options.trusts_abort else ""
@@ -195,7 +205,7 @@ multipaths {{
         return "block", f"<source dev='{self._get_device(name)}'/>"
 
     def _get_device(self, name: str) -> str:
-        return f"/dev/mapper/{'vms-' if self.options.has_one_unit else ''}{name}"
+        return f"/dev/{'vms' if self.options.has_one_unit else 'mapper'}/{name}"
 
     def _get_secrets(self, host: Machine) -> list[str]:
         """Returns the user and password of `host`, and then those of the target toward it."""
@@ -233,6 +243,11 @@ class CephStorage(Storage):
 
     def start_server(self, disk_directory: Path, image_directory: Path,
                      work_directory: Path) -> None:
+        if self.options.has_nvram_on_nfs:
+            (nvram_directory := RUNTIME_DIRECTORY / "nvram").mkdir()
+            for path in disk_directory.glob("*-nvram"):
+                path.rename(nvram_directory / path.name)
+            self._get_nfs_storage().start_server(nvram_directory, image_directory, work_directory)
         directory, fsid, osd_uuid = self.CONFIG_PATH.parent, uuid.uuid4(), uuid.uuid4()
         for name in ("mon", "osd"):
             (directory / name).mkdir(parents=True)
@@ -287,15 +302,23 @@ auth_allow_insecure_global_id_reclaim = false
         host.write_file("/root/secret.key", key.strip())
         host.run_script(f"virsh 'secret-define /root/secret.xml; "
                         f"secret-set-value {self._SECRET_UUID} --file /root/secret.key'")
+        if self.options.has_nvram_on_nfs:
+            self._get_nfs_storage().attach_host(host)
 
     def list_datastores(self) -> list[str]:
-        return ["vms --type rbd --pool vms"]
+        return ["vms --type rbd --pool vms",
+                *["nvram --type nfs --path /srv/vms"] * self.options.has_nvram_on_nfs]
 
     def get_disk_source(self, name: str) -> tuple[str, str]:
+        if self.options.has_nvram_on_nfs and name.endswith("-nvram"):
+            return self._get_nfs_storage().get_disk_source(name)
         return "network", f"""<source protocol='rbd' name='vms/{name}'>
             <host name='{self._MONITOR_ADDRESS}' port='3300'/>
             <auth username='qemu'><secret type='ceph' uuid='{self._SECRET_UUID}'/></auth>
             </source>"""
+
+    def _get_nfs_storage(self) -> NfsStorage:
+        return NfsStorage(self.options, [], self.hosts)
 
     def _poll_disks(self, work_directory: Path) -> None:
         """Reads each disk's first object. A record stays in its ring for 16 s."""

@@ -29,8 +29,12 @@ def _format_nvram_write(name: str, digit: str) -> str:
             f"'qemu-io -d /machine/system.flash1 \"write -P {ord(digit)} 0 4k\"'")
 
 
+def _has_nvram_on_nfs(testbed: Testbed) -> bool:
+    return testbed.options.storage == "nfs" or testbed.options.has_nvram_on_nfs
+
+
 def _read_nvram(testbed: Testbed, name: str) -> str:
-    if testbed.options.storage == "nfs":
+    if _has_nvram_on_nfs(testbed):
         return SERVER.run_script(f"head -c 1 /srv/vms/{name}-nvram")
     return run_command("rbd", "--conf", CephStorage.CONFIG_PATH, "export", "--no-progress",
                        f"vms/{name}-nvram", "-")[0]
@@ -66,7 +70,7 @@ def _check_late_backing_write(testbed: Testbed, host: Machine, name: str) -> Non
 @define_scenario("late-image-writes", guest="further-images", vm_count=6)
 def _write_images_late(testbed: Testbed) -> None:
     """without self-fencing, UEFI variables and backing images are fenced, but no TPM state"""
-    is_nfs = testbed.options.storage == "nfs"
+    is_nfs = _has_nvram_on_nfs(testbed)
     with expect_early_failover(testbed) as host:
         names = [name for name, vm in testbed.get_vms().items() if vm["host"] == host.name]
         live_name, killed_name = names
@@ -93,8 +97,15 @@ def _write_images_late(testbed: Testbed) -> None:
     for name in names:
         if (digit := _read_nvram(testbed, name)) != "2":
             testbed.record_failure(f"{name}-nvram holds {digit}, after its successor wrote 2")
-    if is_nfs:
+    if testbed.options.storage == "nfs":
         _check_late_backing_write(testbed, host, live_name)
+
+
+@define_scenario("late-nvram-on-nfs", guest="further-images", vm_count=6, storage="ceph",
+                 has_nvram_on_nfs=True)
+def _write_nvram_of_ceph_guest_late(testbed: Testbed) -> None:
+    """the same for guests whose disks are on Ceph, and whose UEFI variables are on NFS"""
+    _write_images_late(testbed)
 
 
 @define_scenario("freeze-hazard", guest="further-images", storage="nfs")

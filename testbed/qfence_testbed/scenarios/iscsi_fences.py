@@ -6,13 +6,14 @@ from contextlib import contextmanager
 
 from qfence_lab.errors import LabError
 
+from ..guests import format_definition
 from ..machine import Machine
 from ..network import DATA_NETWORKS, STORAGE_NETWORKS
 from ..storage import SERVER, IscsiStorage
 from ..system import SOURCE_DIRECTORY, log_progress, wait_until
 from ..testbed import Testbed
 from .runner import define_scenario
-from .short_lease import expect_early_failover
+from .short_lease import expect_early_failover, wait_for_short_leases
 from .storage_fences import format_path_listing, move_vm_off_reservation_holder
 
 _DRAIN_S = 10
@@ -161,6 +162,25 @@ def _hold_write_of_new_path(testbed: Testbed) -> None:
         raise LabError("the target has held no write of the new path")
 
 
+@define_scenario("iscsi-closing-session", storage="iscsi", vm_count=1)
+def _hold_write_of_closing_session(testbed: Testbed) -> None:
+    """the fence must wait for the write of a session that LIO is closing; a known issue"""
+    host = move_vm_off_reservation_holder(testbed)
+    acl = (f"/sys/kernel/config/target/iscsi/{IscsiStorage.TARGET}/tpgt_1/acls/"
+           + IscsiStorage.get_initiator_name(host))
+    with expect_early_failover(testbed), _hold_writes():
+        with testbed.record_fault("hold", [host], networks=[], datastore="vm1"):
+            time.sleep(1)
+        testbed.cut_power([host])
+        sequence = testbed.get_last_records()["vm1"].sequence
+        # A new queue depth closes the initiator's sessions, which waits for their commands.
+        SERVER.run_script(f"(echo 32 >{acl}/cmdsn_depth) &>/dev/null &")
+        wait_until(lambda: _list_fence_events(testbed, host), "the fence has a result")
+        if _list_fence_events(testbed, host)[0] == ("storage_fenced", "vm1"):
+            testbed.record_failure("the fence missed the write of a session that LIO is closing")
+    testbed.require_write_after("vm1", testbed.restartable_instances[-1], sequence)
+
+
 @define_scenario("iscsi-unknown-session", storage="iscsi", vm_count=1)
 def _register_unknown_session(testbed: Testbed) -> None:
     """another program registers a session under a host's key, so the drain time applies"""
@@ -184,9 +204,26 @@ def _remove_chap_secrets(testbed: Testbed) -> None:
     _require_drain(testbed, host, f"the login of {IscsiStorage.get_initiator_name(host)}")
 
 
+def _check_disk_on_slot_volume(testbed: Testbed) -> None:
+    """A VM that names the labelled slot volume through another link must never start."""
+    wait_for_short_leases(testbed)
+    path = testbed.work_directory / "alias.toml"
+    path.write_text(format_definition(testbed, "alias", "h1").replace(
+        "/dev/vms/alias", "/dev/disk/by-id/dm-name-vms-slots"))
+    testbed.run_qfence("vm", "apply", path)
+    wait_until(lambda: testbed.get_vms()["alias"]["state"] in ("error", "running"),
+               "the start of the VM alias has ended", 120)
+    if "is the slot_volume" not in (report := testbed.run_qfence("vm", "show", "alias")):
+        raise LabError(f"the disk on the slot volume was not refused: {report}")
+    testbed.run_qfence("vm", "disable", "alias")
+    testbed.run_qfence("vm", "remove", "alias")
+
+
 @define_scenario("iscsi-slot-volumes", storage="iscsi", has_one_unit=True)
 def _name_unfit_slot_volumes(testbed: Testbed) -> None:
     """a slot volume that holds data, or is a VM's disk under another name, is left unchanged"""
+    _check_disk_on_slot_volume(testbed)
+
     def wait_for_problem(volume: str, expected: str) -> None:
         testbed.run_qfence("datastore", "set", "vms", "--slot-volume", volume)
         wait_until(lambda: any(expected in problem for problem in testbed.query_qfence(
@@ -199,7 +236,7 @@ def _name_unfit_slot_volumes(testbed: Testbed) -> None:
     set_last_block("X")
     checksum = SERVER.run_script("sha256sum /srv/vms/probe")
     wait_for_problem("/dev/mapper/probe", f"it holds other data at offset {255 * 4096}")
-    wait_for_problem("/dev/disk/by-id/dm-name-vms-vm1", "it begins where the datastore's path")
+    wait_for_problem("/dev/disk/by-id/dm-name-vms", "it begins where the datastore's path")
     wait_for_problem("/dev/disk/by-id/dm-name-vms-vm2", "it holds other data at offset 0")
     if SERVER.run_script("sha256sum /srv/vms/probe") != checksum:
         testbed.record_failure("the volume with data was written")

@@ -13,6 +13,7 @@ from ..system import RUNTIME_DIRECTORY, map_concurrently, wait_until
 from ..testbed import CLUSTER_DIRECTORY, Testbed
 from .host_faults import disable_self_fencing
 from .runner import SCENARIOS, define_scenario
+from .short_lease import wait_for_short_leases
 
 
 @define_scenario("registration-with-path-down", storage="iscsi")
@@ -154,7 +155,7 @@ def _lose_one_datastore(testbed: Testbed) -> None:
 
 @define_scenario("volume-group", storage="iscsi", has_one_unit=True)
 def _fence_volume_group(testbed: Testbed) -> None:
-    """storage-fence-alone, with the disks on linear volumes of one logical unit"""
+    """storage-fence-alone, with the disks on LVM volumes of one logical unit"""
     SCENARIOS["storage-fence-alone"].function(testbed)
 
 
@@ -186,7 +187,7 @@ def _take_over_scsi_claim(testbed: Testbed) -> None:
     testbed.wait_for_hosts()
 
 
-@define_scenario("restore", storage="iscsi", host_count=4, vm_count=1)
+@define_scenario("restore", storage="iscsi", host_count=4, vm_count=1, has_one_unit=True)
 def _restore_beside_old_host(testbed: Testbed) -> None:
     """a cluster is restored on three hosts, and takes the unit from an old guest that still runs"""
     old_host, *hosts = testbed.hosts
@@ -215,3 +216,7 @@ def _restore_beside_old_host(testbed: Testbed) -> None:
         with testbed.record_fault("restart", hosts):
             map_concurrently(lambda host: host.run_script("systemctl enable --now qfenced"), hosts)
     old_host.run_script("grep ioerror /run/libvirt/qemu/vm1.xml")
+    wait_until(lambda: "another cluster" in testbed.run_qfence("datastore", "show", "vms"),
+               "the old cluster's label on the slot volume is reported", 60)
+    hosts[0].run_script("blkdiscard --force --zeroout /dev/vms/slots")
+    wait_for_short_leases(testbed)
