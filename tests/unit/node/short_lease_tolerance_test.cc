@@ -220,6 +220,20 @@ TEST_P(ShortLeaseOutageTest, StorageLossRestartsNothing) {
   run_outage(cut_storage, 50s, Tolerance::kNoRestartOrPause);
 }
 
+TEST_P(ShortLeaseOutageTest, StorageLossDelaysNoLaterRecovery) {
+  for (const SimulationOptions& options : list_layout_options(GetParam())) {
+    SCOPED_TRACE(fmt::format("seed={}", options.seed));
+    ShortLeaseCluster cluster(options);
+    expect_tolerance(cluster, cluster.get_voters(), cut_storage,
+                     cluster.get_environment().random.draw_duration(1s, 20s),
+                     Tolerance::kNoRestartOrPause);
+    const HostId leader = cluster.find_leader();
+    const bool fails_leader = options.seed % 2 == 0 && leader <= cluster.list_hypervisors().back();
+    EXPECT_LE(cluster.measure_failover_ms({fails_leader ? leader : cluster.find_follower()}),
+              12500);
+  }
+}
+
 TEST_P(ShortLeaseOutageTest, CongestedClusterNetworkPausesNothing) {
   run_outage(congest_cluster_network, 50s, Tolerance::kNoRestartOrPause);
 }

@@ -1,3 +1,4 @@
+#include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/iscsi_fence.h"
 #include "core/state/datastores/slot_volume.h"
 #include "core/state/datastores/storage_access.h"
@@ -109,6 +110,15 @@ TEST_F(IscsiDatastoreTest, HostGetsItsNextExtentEarlyAndKeepsTwo) {
   disable_generations(2 * kSlotRangeSize - 2);
   report_health("r1-h1");
   EXPECT_EQ(list_extents("r1-h1"), (SlotExtentIndexes{{1, 2}, {2, 3}}));
+}
+
+TEST_F(IscsiDatastoreTest, VmStaysForAnOutageOf25SecondsAndTheLoginAfterIt) {
+  advance_time(60'000 + kStorageDetectionMs);
+  report("r1-h1", fmt::format("health {{ attachment {{ health: LOST version: {} iscsi_sessions "
+                              "{{ initiator: 'r1-h1' isid: 1 role: PATH }} }} }}",
+                              get_datastore().get_attachment(HostId(1)).version()));
+  EXPECT_EQ(get_storage_failure_ms(get_state(), get_vm("db"), get_host("r1-h1")),
+            get_time_ms() - kStorageDetectionMs + 40'000);
 }
 
 TEST_F(IscsiDatastoreTest, FullVolumeKeepsTheHostOnTheLongLeaseUntilItGrows) {

@@ -10,6 +10,9 @@ namespace {
 
 using cluster_pb::Attachment;
 
+// After an outage of 25 s, iscsid, multipathd and the next probe took up to 9 s to notice its end.
+constexpr std::int64_t kIscsiReconnectionMs = 10'000;
+
 // Returns when a change of health that was committed at changed_ms has lasted timeout_ms.
 std::int64_t get_settled_ms(std::int64_t changed_ms, std::int64_t timeout_ms) {
   return changed_ms == 0 ? 0 : changed_ms + timeout_ms - kStorageDetectionMs;
@@ -67,8 +70,11 @@ std::optional<std::int64_t> get_storage_failure_ms(const ClusterState& state, co
   }
   for (const DatastoreId id : get_datastores(state).get_vm_datastores(vm.id).current) {
     const Datastore& datastore = *get_datastores(state).find_datastore(id);
-    if (datastore.get_attachment(host.id).health() == Attachment::LOST) {
-      const std::int64_t settled_ms = get_settled_ms(datastore, host.id);
+    if (const Attachment& attachment = datastore.get_attachment(host.id);
+        attachment.health() == Attachment::LOST) {
+      const std::int64_t settled_ms =
+          get_settled_ms(datastore, host.id) +
+          (attachment.iscsi_sessions().empty() ? 0 : kIscsiReconnectionMs);
       failure_ms = std::min(failure_ms.value_or(settled_ms), settled_ms);
     }
   }
