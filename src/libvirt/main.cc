@@ -1,12 +1,14 @@
 #include <libvirt/virterror.h>
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <csignal>
 #include <map>
 
 #include "libvirt/launch/shard_locator.h"
 #include "libvirt/probes/inspection.h"
 #include "libvirt/probes/offer_listing.h"
+#include "libvirt/probes/probe_loop.h"
 #include "libvirt/supervisor/supervisor.h"
 
 namespace qfence {
@@ -38,6 +40,8 @@ int run_program(int argument_count, char** arguments) {
   LibvirtDriverOptions options;
   app.add_option("--uri", options.uri)->required();
   app.add_option("--lock-directory", options.lock_directory)->required();
+  bool repeats = false;
+  app.add_flag("--repeat", repeats, "Run a probe for each request of qfenced");
   define_run_options(*app.add_subcommand("run", "Start and supervise one domain"), options);
   app.add_subcommand("inspect", "Print the size of unmanaged domains, and remove orphaned ones");
   app.add_subcommand("list-defined", "Print the names of persistent domains");
@@ -55,12 +59,15 @@ int run_program(int argument_count, char** arguments) {
     }
     supervise_domain(options);
   }
-  const std::map<std::string, Status (*)(const LibvirtDriverOptions&)> subcommands{
-      {"inspect", inspect_domains},
-      {"list-defined", list_defined_domains},
-      {"list-unmanaged", list_unmanaged_domains},
-      {"list-offers", print_offers}};
-  const Status status = subcommands.at(app.get_subcommands().front()->get_name())(options);
+  const std::map<std::string, ProbeFunction> subcommands{{"inspect", inspect_domains},
+                                                         {"list-defined", list_defined_domains},
+                                                         {"list-unmanaged", list_unmanaged_domains},
+                                                         {"list-offers", print_offers}};
+  // The daemon takes any output of `list-offers` as the sign that only calls of libvirtd remain.
+  static std::array<char, 1 << 20> buffer;
+  std::ignore = std::setvbuf(stdout, buffer.data(), _IOFBF, buffer.size());
+  const ProbeFunction probe = subcommands.at(app.get_subcommands().front()->get_name());
+  const Status status = repeats ? repeat_probe(probe, options) : probe(options);
   if (!status) {
     fmt::print(stderr, "{}\n", status.error().message);
   }

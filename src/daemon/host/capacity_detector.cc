@@ -35,18 +35,20 @@ CapacityDetector::CapacityDetector(const HostRuntimeOptions& options) : options_
 
 Status CapacityDetector::update_capacity(MonotonicTime now) {
   if (now >= next_inspection_time_) {
-    const bool has_timed_out = inspection_.has_value();
+    const bool has_timed_out = inspection_.is_running();
+    if (has_timed_out) {
+      inspection_.abort_run();
+    }
     next_inspection_time_ = now + kInspectionInterval;
-    inspection_.emplace(make_libvirt_arguments(options_, "inspect"));
+    inspection_.start_run(make_libvirt_arguments(options_, "inspect"), options_.libvirt_uri);
     return has_timed_out ? make_error(ErrorCode::kSystem, "libvirtd at {} does not answer",
                                       options_.libvirt_uri)
                          : Status();
   }
-  const auto output = inspection_ ? inspection_->wait_for_output(0s) : std::nullopt;
+  const auto output = inspection_.take_result();
   if (!output) {
     return {};
   }
-  inspection_.reset();
   if (!*output) {
     next_inspection_time_ = now + kRetryInterval;
     return tl::unexpected(output->error());

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "daemon/host/helper_process.h"
 #include "daemon/host/host_runtime.h"
+#include "daemon/host/probe_process.h"
 
 namespace qfence {
 
@@ -20,7 +20,7 @@ class CapacityDetector {
  private:
   const HostRuntimeOptions& options_;
   std::optional<DetectedCapacity> capacity_;
-  std::optional<HelperProcess> inspection_;
+  ProbeProcess inspection_;
   MonotonicTime next_inspection_time_;
 };
 

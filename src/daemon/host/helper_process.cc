@@ -53,13 +53,22 @@ std::string HelperProcess::read_output() const {
   return read_file(fmt::format("/proc/self/fd/{}", output_.get()), kMaxOutputBytes).value_or("");
 }
 
+std::string HelperProcess::read_trimmed_output() const {
+  std::string text = read_output();
+  return text.erase(text.find_last_not_of('\n') + 1);
+}
+
+void HelperProcess::clear_output() {
+  std::ignore = ::ftruncate(output_.get(), 0);
+  ::lseek(output_.get(), 0, SEEK_SET);
+}
+
 std::optional<Result<std::string>> HelperProcess::wait_for_output(Duration timeout) {
   if (!result_ && process_.wait_for_exit(timeout)) {
     final_cpu_time_ = get_cpu_time();
     int status = -1;
     ::waitpid(process_.get_pid(), &status, 0);
-    std::string text = read_output();
-    text.erase(text.find_last_not_of('\n') + 1);
+    const std::string text = read_trimmed_output();
     result_ = status == 0 ? Result<std::string>(text) : make_error(ErrorCode::kSystem, "{}", text);
   }
   return result_;

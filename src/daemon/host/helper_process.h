@@ -19,6 +19,10 @@ class HelperProcess {
   Duration get_cpu_time() const;
   // What the program has written so far.
   std::string read_output() const;
+  // The same without its final line breaks.
+  std::string read_trimmed_output() const;
+  // Precondition: the program is not writing.
+  void clear_output();
 
   // Returns nullopt if the program still runs after `timeout`. Otherwise returns its output, which
   // is the error message unless its exit status is 0.

@@ -1,9 +1,7 @@
 #include "daemon/host/hypervisor_probe.h"
 
 #include <fmt/ranges.h>
-#include <sys/mman.h>
 
-#include "base/os/files.h"
 #include "daemon/host/drivers.h"
 #include "formats/domain_xml/host_offers.h"
 
@@ -30,7 +28,7 @@ void HypervisorProbe::run_round(MonotonicTime now) {
   }
   if (probe_.is_due(now)) {
     failure_count_ += has_probe_failed_ ? 1 : 0;
-    probe_.start_run(now, make_libvirt_arguments(options_, "list-defined"));
+    probe_.start_run(now, make_libvirt_arguments(options_, "list-defined"), options_.libvirt_uri);
   }
   // The first report tells the cluster at once that it has a libvirt host.
   bool has_result = migration_probe_.run_round(now) || offers_.empty();
@@ -42,12 +40,11 @@ void HypervisorProbe::run_round(MonotonicTime now) {
   if (offer_probe_.is_due(now)) {
     const OfferQueries queries = get_queries_();
     migration_probe_.set_uris(queries.migration_uris);
-    const FileDescriptor input(::memfd_create("qfence-offer-queries", MFD_CLOEXEC));
-    std::ignore = write_all(input.get(), fmt::to_string(fmt::join(queries.offers, "\n")));
     std::vector<std::string> arguments = make_libvirt_arguments(options_, "list-offers");
     arguments.emplace_back("--queries=/proc/self/fd/0");
     arguments.push_back(fmt::format("--reserved-memory-mib={}", options_.reserved_memory_mib));
-    offer_probe_.start_run(now, std::move(arguments), input.get());
+    offer_probe_.start_run(now, std::move(arguments), options_.libvirt_uri,
+                           fmt::to_string(fmt::join(queries.offers, "\n")));
   }
   if (has_result) {
     offers_ = migration_probe_.list_offers();

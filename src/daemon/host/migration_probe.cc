@@ -30,9 +30,8 @@ bool MigrationProbe::run_round(MonotonicTime now) {
                         entry.first < own_uri);
     });
     peer.probe_time = now;
-    HostRuntimeOptions options = options_;
-    options.libvirt_uri = probed_uri_ = uri;
-    probe_.start_run(now, make_libvirt_arguments(options, "list-defined"));
+    probed_uri_ = uri;
+    probe_.start_run(now, make_libvirt_arguments(options_, "list-defined"), uri);
   }
   return output.has_value();
 }

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "daemon/host/helper_process.h"
+#include "daemon/host/probe_process.h"
 
 namespace qfence {
 
@@ -19,10 +19,10 @@ class PeriodicProbe {
   // blocked worker would remain, and each further run would block another.
   explicit PeriodicProbe(std::string_view wait_marker) : wait_marker_(wait_marker) {}
 
-  bool is_due(MonotonicTime now) const { return !process_ && now >= next_start_time_; }
-  // Precondition: is_due(now).
-  void start_run(MonotonicTime now, std::vector<std::string> arguments,
-                 int input_descriptor = STDIN_FILENO);
+  bool is_due(MonotonicTime now) const { return !process_.is_running() && now >= next_start_time_; }
+  // The parameters are those of ProbeProcess. Precondition: is_due(now).
+  void start_run(MonotonicTime now, std::vector<std::string> arguments, const std::string& uri,
+                 const std::string& input = {});
   // Returns each run's output once, or an error if it failed or timed out. A run that continues
   // after its timeout has a second result.
   std::optional<Result<std::string>> take_result(MonotonicTime now);
@@ -32,7 +32,7 @@ class PeriodicProbe {
  private:
   std::string wait_marker_;
   std::string partial_output_;
-  std::optional<HelperProcess> process_;
+  ProbeProcess process_;
   MonotonicTime start_time_;
   MonotonicTime next_start_time_;
 };

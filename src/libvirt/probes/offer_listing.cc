@@ -128,9 +128,6 @@ void print_offer_kind(const std::vector<std::string>& queries, std::string_view 
 }  // namespace
 
 Status print_offers(const LibvirtDriverOptions& options) {
-  // The daemon takes any output as the sign that only calls of libvirtd remain (PeriodicProbe).
-  static std::array<char, 1 << 20> buffer;
-  std::ignore = std::setvbuf(stdout, buffer.data(), _IOFBF, buffer.size());
   const Result<LibvirtConnection> owner = open_connection(options.uri);
   virConnect* connection = owner ? owner->get() : nullptr;
   constexpr std::size_t kMaxQueryBytes = 64 << 20;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
-#include <span>
+#include <rados/librados.hpp>
 
 #include "base/os/thread_pool.h"
 #include "base/os/threads.h"
@@ -30,7 +30,6 @@ constexpr std::chrono::years kBlocklistDuration{10};
 constexpr std::chrono::hours kTestBlocklistDuration{1};
 // A rack's locks must not fill the OSDs' queues ahead of the guests' I/O and the slots.
 constexpr std::size_t kMaxConcurrentLockBreaks = 64;
-constexpr std::size_t kMaxWatcherCount = 64;
 constexpr std::size_t kMaxTextBytes = 256;
 constexpr std::size_t kMaxClaimBytes = 4096;
 
@@ -91,7 +90,7 @@ bool has_client(const cluster_pb::RbdImage& image, const std::string& client) {
   return std::ranges::count(image.clients(), client) != 0;
 }
 
-// `name` is "IMAGE" or "NAMESPACE/IMAGE". A read-only open registers no watch of its own.
+// `name` is "IMAGE" or "NAMESPACE/IMAGE".
 Result<cluster_pb::RbdImage> inspect_image(const CephClient& client, const std::string& name,
                                            const Request::Inspect& request = {}) {
   cluster_pb::RbdImage record;
@@ -101,26 +100,20 @@ Result<cluster_pb::RbdImage> inspect_image(const CephClient& client, const std::
   QFENCE_RETURN_IF_ERROR(pool);
   const Result<std::string> own_address = client.get_address();
   QFENCE_RETURN_IF_ERROR(own_address);
-  rbd_image_t handle = nullptr;
-  QFENCE_RETURN_IF_ERROR(check_ceph_result(
-      ::rbd_open_read_only(pool->get(), name.substr(separator + 1).c_str(), &handle, nullptr),
-      "open image " + name));
-  const Image image(handle, ::rbd_close);
-  std::array<char, kMaxTextBytes> id{};
-  QFENCE_RETURN_IF_ERROR(
-      check_ceph_result(::rbd_get_id(handle, id.data(), id.size()), "identify image " + name));
-  record.set_id(id.data());
-  std::array<rbd_image_watcher_t, kMaxWatcherCount> watchers{};
-  std::size_t watcher_count = watchers.size();
-  QFENCE_RETURN_IF_ERROR(
-      check_ceph_result(::rbd_watchers_list(handle, watchers.data(), &watcher_count),
-                        "list the watchers of " + name));
-  for (const rbd_image_watcher_t& watcher : std::span(watchers).first(watcher_count)) {
+  const Result<std::string> id = read_image_id(pool->get(), name.substr(separator + 1));
+  QFENCE_RETURN_IF_ERROR(id);
+  QFENCE_RETURN_IF_ERROR(check_ceph_result(id->empty() ? -ENOENT : 0, "open image " + name));
+  record.set_id(*id);
+  librados::IoCtx context;  // The C API lists watchers only for an open image.
+  librados::IoCtx::from_rados_ioctx_t(pool->get(), context);
+  std::list<obj_watch_t> watchers;
+  QFENCE_RETURN_IF_ERROR(check_ceph_result(context.list_watchers("rbd_header." + *id, &watchers),
+                                           "list the watchers of " + name));
+  for (const obj_watch_t& watcher : watchers) {
     if (get_ip_address(watcher.addr) == get_ip_address(*own_address)) {
       record.add_clients(watcher.addr);
     }
   }
-  ::rbd_watchers_list_cleanup(watchers.data(), watcher_count);
   if (record.clients().empty()) {
     return make_error(ErrorCode::kConflict, "no client of this host has image {} open", name);
   }

@@ -8,16 +8,6 @@ namespace {
 
 constexpr std::array kLabelKeys{"qfence_label"};
 
-// Opening the image would take several round trips. Returns an empty string if it does not exist.
-Result<std::string> read_image_id(rados_ioctx_t pool, const std::string& name) {
-  constexpr int kLengthBytes = 4;
-  std::array<char, 256> content{};
-  const int size =
-      ::rados_read(pool, ("rbd_id." + name).c_str(), content.data(), content.size(), 0);
-  QFENCE_RETURN_IF_ERROR(check_ceph_result(size == -ENOENT ? 0 : size, "identify image " + name));
-  return size > kLengthBytes ? std::string(&content[kLengthBytes], size - kLengthBytes) : "";
-}
-
 Status read_label(rados_ioctx_t pool, const std::string& header, storage_pb::ImageFacts& facts) {
   const std::unique_ptr<void, decltype(&::rados_release_read_op)> operation(
       ::rados_create_read_op(), ::rados_release_read_op);
@@ -51,6 +41,15 @@ Status write_label(rados_ioctx_t pool, const std::string& header, const std::str
 }
 
 }  // namespace
+
+Result<std::string> read_image_id(rados_ioctx_t pool, const std::string& name) {
+  constexpr int kLengthBytes = 4;
+  std::array<char, 256> content{};
+  const int size =
+      ::rados_read(pool, ("rbd_id." + name).c_str(), content.data(), content.size(), 0);
+  QFENCE_RETURN_IF_ERROR(check_ceph_result(size == -ENOENT ? 0 : size, "identify image " + name));
+  return size > kLengthBytes ? std::string(&content[kLengthBytes], size - kLengthBytes) : "";
+}
 
 Result<storage_pb::ImageFacts> run_rbd_image_query(const CephClient& client,
                                                    const storage_pb::ImageQuery& query) {
