@@ -8,11 +8,29 @@
 namespace qfence::cli {
 namespace {
 
+std::string format_tokens(Json tokens) {
+  for (Json& token : tokens) {
+    token["expiry"] = token.value("expired", false) ? "expired"
+                      : token.value("expiry_time_ms", Json()).is_null()
+                          ? "never"
+                          : format_time(token["expiry_time_ms"]);
+    token.emplace("scope_tags", Json::array());
+  }
+  return format_table(tokens, {{"NAME", "name"},
+                               {"ROLE", "role"},
+                               {"SCOPE TAGS", "scope_tags"},
+                               {"CREATED", "created_time_ms", format_time},
+                               {"EXPIRES", "expiry"}});
+}
+
 Status list_tokens(Invocation& invocation) {
-  return print_resource(invocation, "/v1/tokens", [](const Json& response) {
-    return format_table(
-        response.at("tokens"),
-        {{"NAME", "name"}, {"ROLE", "role"}, {"CREATED", "created_time_ms", format_time}});
+  return print_resource(invocation, "/v1/tokens",
+                        [](const Json& response) { return format_tokens(response.at("tokens")); });
+}
+
+Status show_token(Invocation& invocation) {
+  return print_resource(invocation, "/v1/token", [](const Json& response) {
+    return format_tokens(Json::array({response.at("token")}));
   });
 }
 
@@ -39,19 +57,26 @@ Status remove_token(Invocation& invocation) {
 
 std::vector<Command> get_token_commands() {
   const Parameter name{"NAME", Arity::kRequired, "The token's name, which the audit trail shows"};
-  return {{"token", "list", "List API tokens", make_read_parameters(), list_tokens},
-          {"token",
-           "add",
-           "Create an API token and print its secret, which is shown only once",
-           {name, {"--role", Arity::kOptional, "read-only (the default) or admin"}},
-           add_token,
-           {"create"}},
-          {"token",
-           "remove",
-           "Revoke an API token",
-           make_change_parameters({name}),
-           remove_token,
-           {"revoke"}}};
+  return {
+      {"token", "list", "List API tokens", make_read_parameters(), list_tokens},
+      {"token", "show", "Show the role, scope and expiry of the token in use",
+       make_read_parameters(), show_token},
+      {"token",
+       "add",
+       "Create an API token and print its secret, which is shown only once",
+       {name,
+        {"--role", Arity::kOptional, "read-only (the default), operator or admin"},
+        {"--scope-tags", Arity::kOptional,
+         "For an operator, who may start, stop and move each VM with one of these tags"},
+        {"--ttl-s", Arity::kOptional, "The token expires after this many seconds; default: never"}},
+       add_token,
+       {"create"}},
+      {"token",
+       "remove",
+       "Revoke an API token",
+       make_change_parameters({name}),
+       remove_token,
+       {"revoke"}}};
 }
 
 }  // namespace qfence::cli

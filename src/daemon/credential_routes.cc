@@ -33,9 +33,8 @@ void add_credential_routes(ApiServer& server, NodeBackend& backend, KeyManager& 
             [route, call = CredentialCall{route_call, backend, keys}](Status status) {
               // The read may have applied the removal of the token.
               if (status && route.access != Access::kPublic) {
-                status = authenticate_request(*call.backend.get_local_state(),
-                                              call.route_call->request.authorization)
-                             .map([](const auto* /*token*/) {});
+                status = authenticate_request(call.backend, call.route_call->request.authorization)
+                             .map([](const auto& /*token*/) {});
               }
               status = status ? route.handle(call) : status;
               if (!status) {

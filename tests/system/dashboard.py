@@ -90,10 +90,10 @@ def open_dashboard(address, token="", home_directory=None):
 
 
 @contextmanager
-def open_lab_dashboard(lab, host):
-    """Opens the page of `host` with the admin token, in a browser that has imported ca.pem."""
+def open_lab_dashboard(lab, host, token_file_name="admin.token"):
+    """Opens the page of `host` in a browser that has imported ca.pem."""
     cluster_directory = lab.cluster.cluster_directory
-    token = (cluster_directory / "admin.token").read_text().strip()
+    token = (cluster_directory / token_file_name).read_text().strip()
     with tempfile.TemporaryDirectory() as home_directory:
         database = f"{home_directory}/.pki/nssdb"
         os.makedirs(database)

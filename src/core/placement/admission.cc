@@ -250,6 +250,7 @@ bool can_reduce_headroom(const ClusterState& state, const Command& command) {
     case Command::kRemoveWebhook:
     case Command::kTestWebhook:
     case Command::kRecordNotification:
+    case Command::kRecordRefusal:
       return false;
     default:
       return true;

@@ -48,6 +48,8 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.remove_webhook());
     case Command::kTestWebhook:
       return apply_command(transaction, command.test_webhook());
+    case Command::kRecordRefusal:
+      return make_error(ErrorCode::kPermissionDenied, "{}", command.record_refusal().reason());
     case Command::kRecordNotification:
       return apply_command(transaction, command.record_notification());
     case Command::kSetRule:

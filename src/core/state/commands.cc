@@ -41,6 +41,8 @@ std::string get_raw_subject(const Command& command) {
       return command.change_vms().ShortDebugString();
     case Command::kSetHost:
       return command.set_host().ShortDebugString();
+    case Command::kRecordRefusal:
+      return command.record_refusal().request();
     case Command::kRecordNotification:
       return command.record_notification().error();
     case Command::kExpectDisk:

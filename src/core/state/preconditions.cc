@@ -4,6 +4,7 @@
 
 #include "core/state/checksum.h"
 #include "core/state/commands.h"
+#include "core/state/token_scope.h"
 
 namespace qfence {
 namespace {
@@ -93,10 +94,18 @@ std::string compute_keys_tag(const ClusterState& state, std::string_view host_na
 
 Status check_preconditions(const ClusterState& state, const cluster_pb::Command& command,
                            const Preconditions& preconditions) {
-  if (!preconditions.token_hash.empty() &&
-      std::ranges::count(state.get_api_tokens(), preconditions.token_hash,
-                         &cluster_pb::ApiToken::secret_hash) == 0) {
-    return make_error(ErrorCode::kUnauthenticated, "the token was removed");
+  if (!preconditions.token_hash.empty()) {
+    const auto token = std::ranges::find(state.get_api_tokens(), preconditions.token_hash,
+                                         &cluster_pb::ApiToken::secret_hash);
+    if (token == state.get_api_tokens().end()) {
+      return make_error(ErrorCode::kUnauthenticated, "the token was removed");
+    }
+    if (has_expired(*token, state, state.get_cluster_time_ms())) {
+      return make_error(ErrorCode::kUnauthenticated, "token {} has expired", token->name());
+    }
+    if (token->role() == cluster_pb::ApiToken::OPERATOR) {
+      QFENCE_RETURN_IF_ERROR(check_operator_command(state, *token, command));
+    }
   }
   return preconditions.if_match.empty() ? Status()
                                         : check_entity_tags(state, command, preconditions.if_match);

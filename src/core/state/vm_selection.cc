@@ -1,5 +1,7 @@
 #include "core/state/vm_selection.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <iterator>
@@ -8,6 +10,7 @@
 #include <unordered_set>
 
 #include "core/state/rules/destinations.h"
+#include "core/state/token_scope.h"
 #include "core/state/transaction.h"
 #include "core/state/validation.h"
 
@@ -56,6 +59,7 @@ Status validate_vm_changes(const ChangeVms& command) {
                       "set needs fields, add_tags or remove_tags, and no other action takes them; "
                       "only disable takes force, a move `to`, and migrate bandwidth_mib_s");
   }
+  QFENCE_RETURN_IF_ERROR(validate_tags(command.scope_tags()));
   QFENCE_RETURN_IF_ERROR(validate_tags(command.add_tags()));
   QFENCE_RETURN_IF_ERROR(validate_tags(command.remove_tags()));
   QFENCE_RETURN_IF_ERROR(validate_tags(command.fields().tags()));
@@ -191,6 +195,17 @@ Result<std::vector<VmId>> select_vms(const ClusterState& state, const ChangeVms&
       select_vms(state, {command.vms().begin(), command.vms().end()},
                  command.has_tag() ? std::optional<std::string_view>(command.tag()) : std::nullopt);
   QFENCE_RETURN_IF_ERROR(ids);
+  if (!command.scope_tags().empty()) {
+    const std::unordered_set<std::string_view> names(command.vms().begin(), command.vms().end());
+    std::erase_if(*ids, [&](VmId id) {
+      const Vm& vm = *state.find_vm(id);
+      return !is_in_scope(vm, command.scope_tags()) && !names.contains(vm.get_name());
+    });
+    if (ids->empty()) {
+      return make_error(ErrorCode::kNotFound, "no selected VM has one of the token's tags: {}",
+                        fmt::join(command.scope_tags(), ", "));
+    }
+  }
   if (command.action() == ChangeVms::CANCEL_MIGRATION) {
     std::erase_if(*ids, [&](VmId id) { return state.find_vm(id)->state != VmState::kMigrating; });
     if (ids->empty()) {

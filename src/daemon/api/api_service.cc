@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "core/state/validation.h"
 #include "daemon/api/authentication.h"
 #include "daemon/api/responses.h"
@@ -26,7 +27,7 @@ Status check_query_parameters(const Route& route, const Query& query) {
 }
 
 std::size_t get_body_limit(const Route& route, const ApiLimits& limits) {
-  if (route.access != Access::kAdmin) {
+  if (route.access < Access::kOperator) {
     return limits.max_small_body_bytes;
   }
   return route.accepts_bulk_body ? limits.max_bulk_body_bytes : limits.max_body_bytes;
@@ -34,7 +35,7 @@ std::size_t get_body_limit(const Route& route, const ApiLimits& limits) {
 
 bool is_authenticated_read(const Route& route, const RouteCall& call) {
   return route.access == Access::kReadOnly ||
-         (route.access == Access::kAdmin &&
+         (route.access >= Access::kOperator &&
           (route.method == "GET" || find_flag(call.query, "dry_run").value_or(false)));
 }
 
@@ -109,7 +110,7 @@ Result<RequestAdmission> ApiService::admit_request(const HttpRequest& request) {
 void ApiService::refuse_request(const HttpRequest& request, const Error& error, Responder respond) {
   const std::uint64_t request_number = register_responder(std::move(respond));
   if (error.code != ErrorCode::kUnauthenticated || request.authorization.empty()) {
-    complete_request(request_number, tl::unexpected(error));
+    audit_and_complete(request_number, request, tl::unexpected(error));
     return;
   }
   if (pending_token_check_count_ >= context_.limits.max_pending_token_checks) {
@@ -123,8 +124,7 @@ void ApiService::refuse_request(const HttpRequest& request, const Error& error, 
   context_.backend.submit_read(context_.bind_to_api_thread(
       [this, request_number, error, authorization = request.authorization](const Status& status) {
         --pending_token_check_count_;
-        const bool is_unknown =
-            status && !authenticate_request(*context_.backend.get_local_state(), authorization);
+        const bool is_unknown = status && !authenticate_request(context_.backend, authorization);
         complete_request(request_number,
                          is_unknown ? tl::unexpected(error)
                                     : make_error(ErrorCode::kNoQuorum,
@@ -142,13 +142,14 @@ void ApiService::handle_request(HttpRequest request, Responder respond) {
   run_deferred_updates();
   const std::uint64_t request_number = register_responder(std::move(respond));
   const auto call = std::make_shared<RouteCall>(RouteCall{.request = std::move(request)});
-  call->respond = [this, request_number](Result<HttpResponse> result) {
-    context_.scheduler.post_task(
-        [this, request_number, result = std::move(result)]() mutable {
-          complete_request(request_number, std::move(result));
-        },
-        {});
-  };
+  call->respond = context_.bind_to_api_thread(
+      [this, request_number,
+       header =
+           HttpRequest{.method = call->request.method,
+                       .target = call->request.target,
+                       .authorization = call->request.authorization}](Result<HttpResponse> result) {
+        audit_and_complete(request_number, header, std::move(result));
+      });
   // The token is checked again, because it may have been removed while the body arrived.
   if (const Result<const Route*> route = resolve_route(*call)) {
     if (is_authenticated_read(**route, *call)) {
@@ -157,8 +158,8 @@ void ApiService::handle_request(HttpRequest request, Responder respond) {
                                                    authorization = call->request.authorization](
                                                       Result<HttpResponse> result) {
         complete_request(request_number,
-                         authenticate_request(*context_.backend.get_local_state(), authorization)
-                             .and_then([&](const auto* /*token*/) { return std::move(result); }));
+                         authenticate_request(context_.backend, authorization)
+                             .and_then([&](const auto& /*token*/) { return std::move(result); }));
       });
     }
     (*route)->handle(call);
@@ -199,15 +200,17 @@ Result<const Route*> ApiService::resolve_route(RouteCall& call) const {
   QFENCE_RETURN_IF_ERROR(match);
   const Route& route = **match;
   if (route.access != Access::kPublic) {
-    const StatePointer state = context_.backend.get_local_state();
-    const auto token = authenticate_request(*state, call.request.authorization);
+    const auto token = authenticate_request(context_.backend, call.request.authorization);
     QFENCE_RETURN_IF_ERROR(token);
-    call.actor = (*token)->name();
-    call.token_hash = (*token)->secret_hash();
-    call.is_admin = (*token)->role() == cluster_pb::ApiToken::ADMIN;
-    if (route.access == Access::kAdmin && !call.is_admin) {
-      return make_error(ErrorCode::kPermissionDenied,
-                        "token {} is read-only, and {} {} needs an admin token", call.actor,
+    call.actor = token->name();
+    call.token_hash = token->secret_hash();
+    call.is_admin = token->role() == cluster_pb::ApiToken::ADMIN;
+    call.scope_tags.assign(token->scope_tags().begin(), token->scope_tags().end());
+    const bool is_operator = token->role() == cluster_pb::ApiToken::OPERATOR;
+    if (!call.is_admin && route.access > (is_operator ? Access::kOperator : Access::kReadOnly)) {
+      return make_error(ErrorCode::kPermissionDenied, "token {} {}, and {} {} needs an admin token",
+                        call.actor,
+                        is_operator ? "may only start, stop and move VMs" : "is read-only",
                         route.method, route.path);
     }
   }
@@ -232,6 +235,28 @@ Status ApiService::check_load(const std::string& actor) {
   }
   bucket.charge_cost(1);
   return {};
+}
+
+// A read-only token must not be able to write, so its refusals are not stored.
+void ApiService::audit_and_complete(std::uint64_t request_number, const HttpRequest& request,
+                                    Result<HttpResponse> result) {
+  if (!result && result.error().code == ErrorCode::kPermissionDenied) {
+    if (const auto token = authenticate_request(context_.backend, request.authorization);
+        token && token->role() == cluster_pb::ApiToken::OPERATOR) {
+      cluster_pb::Command command;
+      command.mutable_record_refusal()->set_request(
+          sanitize_text(request.method + ' ' + request.target));
+      command.mutable_record_refusal()->set_reason(sanitize_text(result.error().message));
+      context_.backend.submit_change(
+          {std::move(command), token->name(), {}, kFeatureVersion, {token->secret_hash()}},
+          context_.bind_to_api_thread(
+              [this, request_number, error = result.error()](const Result<LogIndex>& /*revision*/) {
+                complete_request(request_number, tl::unexpected(error));
+              }));
+      return;
+    }
+  }
+  complete_request(request_number, std::move(result));
 }
 
 void ApiService::complete_request(std::uint64_t request_number, Result<HttpResponse> result) {

@@ -40,6 +40,9 @@ class ApiService : public HttpHandler {
   Status check_load(const std::string& actor);
   // Returns the number for complete_request.
   std::uint64_t register_responder(Responder respond);
+  // First adds an operator token's refusal to the audit trail.
+  void audit_and_complete(std::uint64_t request_number, const HttpRequest& request,
+                          Result<HttpResponse> result);
   void complete_request(std::uint64_t request_number, Result<HttpResponse> result);
 
   ApiContext context_;

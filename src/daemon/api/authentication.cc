@@ -4,17 +4,20 @@
 
 #include <algorithm>
 
+#include "core/state/token_scope.h"
 #include "security/tokens.h"
 
 namespace qfence {
 
-Result<const cluster_pb::ApiToken*> authenticate_request(const ClusterState& state,
-                                                         const std::string& authorization) {
+Result<cluster_pb::ApiToken> authenticate_request(ApiBackend& backend,
+                                                  const std::string& authorization) {
   constexpr std::string_view kBearerPrefix = "Bearer ";
   if (strncasecmp(authorization.c_str(), kBearerPrefix.data(), kBearerPrefix.size()) != 0) {
     return make_error(ErrorCode::kUnauthenticated,
                       "the request has no 'Authorization: Bearer TOKEN' header");
   }
+  const std::shared_ptr<const ClusterState> owner = backend.get_local_state();
+  const ClusterState& state = *owner;
   if (!state.get_revision().is_set()) {
     return make_error(ErrorCode::kNoQuorum,
                       "this host has not received the cluster's state yet; use another host");
@@ -26,7 +29,10 @@ Result<const cluster_pb::ApiToken*> authenticate_request(const ClusterState& sta
   if (token == state.get_api_tokens().end()) {
     return make_error(ErrorCode::kUnauthenticated, "the token is unknown or was removed");
   }
-  return &*token;
+  if (token->has_ttl_s() && has_expired(*token, state, backend.get_local_view().cluster_time_ms)) {
+    return make_error(ErrorCode::kUnauthenticated, "token {} has expired", token->name());
+  }
+  return *token;
 }
 
 }  // namespace qfence

@@ -2,12 +2,13 @@
 
 #include <string>
 
-#include "core/state/cluster_state.h"
+#include "daemon/api/api_backend.h"
 
 namespace qfence {
 
-// Returns the token of `state` that the value of an Authorization header presents.
-Result<const cluster_pb::ApiToken*> authenticate_request(const ClusterState& state,
-                                                         const std::string& authorization);
+// Returns the unexpired token that the value of an Authorization header presents, according to this
+// host's state.
+Result<cluster_pb::ApiToken> authenticate_request(ApiBackend& backend,
+                                                  const std::string& authorization);
 
 }  // namespace qfence

@@ -76,6 +76,16 @@ Status parse_rebalancing(const RouteCall& call, Command& command) {
   return {};
 }
 
+Status parse_selection(const RouteCall& call, Command& command) {
+  cluster_pb::ChangeVms& selection = *command.mutable_change_vms();
+  QFENCE_RETURN_IF_ERROR(parse_body(call.request.body, selection));
+  if (!selection.scope_tags().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "scope_tags belongs to a token; use `tag`");
+  }
+  selection.mutable_scope_tags()->Assign(call.scope_tags.begin(), call.scope_tags.end());
+  return {};
+}
+
 Status parse_new_vm(const RouteCall& call, Command& command) {
   command.mutable_apply_vms()->set_create_only(true);
   cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms();
@@ -176,7 +186,8 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
                                 {"dry_run"}},
                                {"POST", "/v1/cluster/accept-bare-majority", Access::kAdmin,
                                 std::bind_front(accept_bare_majority, std::ref(context))}};
-  const auto add_route = [&](const char* method, const char* path, const CommandParser& parse) {
+  const auto add_route = [&](const char* method, const char* path, const CommandParser& parse,
+                             Access access = Access::kAdmin) {
     const auto handle = [&changes, parse](const RouteCallPointer& call) {
       Command command;
       if (const Status status = parse(*call, command)) {
@@ -185,18 +196,23 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
         call->respond(tl::unexpected(status.error()));
       }
     };
-    routes.push_back({method, path, Access::kAdmin, handle, {"dry_run"}});
+    routes.push_back({method, path, access, handle, {"dry_run"}});
   };
   add_route("POST", "/v1/vms", parse_new_vm);
-  add_route("POST", "/v1/vms/change", make_parser(Command::kChangeVmsFieldNumber));
-  add_route("POST", "/v1/vms/{name}/restart", make_parser(Command::kRestartVmFieldNumber));
+  add_route("POST", "/v1/vms/change", parse_selection, Access::kOperator);
+  add_route("POST", "/v1/vms/{name}/restart", make_parser(Command::kRestartVmFieldNumber),
+            Access::kOperator);
   add_route("DELETE", "/v1/vms/{name}", make_parser(Command::kRemoveVmFieldNumber));
-  add_route("POST", "/v1/vms/{name}/enable", make_parser(Command::kEnableVmFieldNumber));
-  add_route("POST", "/v1/vms/{name}/disable", make_parser(Command::kDisableVmFieldNumber));
-  add_route("POST", "/v1/vms/{name}/relocate", make_parser(Command::kRelocateVmFieldNumber));
-  add_route("POST", "/v1/vms/{name}/migrate", make_parser(Command::kMigrateVmFieldNumber));
+  add_route("POST", "/v1/vms/{name}/enable", make_parser(Command::kEnableVmFieldNumber),
+            Access::kOperator);
+  add_route("POST", "/v1/vms/{name}/disable", make_parser(Command::kDisableVmFieldNumber),
+            Access::kOperator);
+  add_route("POST", "/v1/vms/{name}/relocate", make_parser(Command::kRelocateVmFieldNumber),
+            Access::kOperator);
+  add_route("POST", "/v1/vms/{name}/migrate", make_parser(Command::kMigrateVmFieldNumber),
+            Access::kOperator);
   add_route("POST", "/v1/vms/{name}/cancel-migration",
-            make_parser(Command::kCancelMigrationFieldNumber));
+            make_parser(Command::kCancelMigrationFieldNumber), Access::kOperator);
   add_route("POST", "/v1/vms/{name}/release", make_parser(Command::kReleaseVmFieldNumber));
   add_route("POST", "/v1/vms/{name}/confirm-disks", make_parser(Command::kConfirmDisksFieldNumber));
   add_route("PATCH", "/v1/hosts/{name}", make_parser(Command::kSetHostFieldNumber));

@@ -94,7 +94,7 @@ struct EventStream {
   std::shared_ptr<StreamMonitor> monitor;
 
   std::optional<std::string> operator()() {
-    if (!authenticate_request(*context.backend.get_local_state(), call->request.authorization)) {
+    if (!authenticate_request(context.backend, call->request.authorization)) {
       return std::nullopt;
     }
     const EventBatch batch = read_matching_events(context.events, revision, call->query);

@@ -17,6 +17,7 @@
 #include "daemon/api/resource_documents.h"
 #include "daemon/api/routes.h"
 #include "daemon/api/status_documents.h"
+#include "daemon/api/token_documents.h"
 #include "daemon/api/vm_readiness.h"
 
 namespace qfence {
@@ -295,6 +296,9 @@ std::vector<Route> make_read_routes(ApiContext& context) {
   add_route("/v1/audit", limit_time(list_audit_records), {"limit", "cursor"});
   add_route("/v1/webhook", make_reader(render_webhook), {}, Access::kAdmin);
   add_route("/v1/tokens", make_reader(render_tokens), {}, Access::kAdmin);
+  add_route("/v1/token", [](const ClusterView& view, const RouteCall& call) {
+    return render_own_token(view, call.token_hash);
+  });
   routes.push_back({"GET",
                     "/v1/backup",
                     Access::kAdmin,

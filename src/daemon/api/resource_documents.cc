@@ -224,16 +224,6 @@ HttpResponse render_rules(const ClusterView& view) {
       view, Fields{{"rules", encode_array(view.get_state().get_rule_set().rules, encode_rule)}});
 }
 
-HttpResponse render_tokens(const ClusterView& view) {
-  const auto encode_token = [](const cluster_pb::ApiToken& token) {
-    return Fields{{"name", token.name()},
-                  {"role", token.role() == cluster_pb::ApiToken::ADMIN ? "admin" : "read_only"},
-                  {"created_time_ms", token.created_wall_time_ms()}};
-  };
-  return make_read_response(
-      view, Fields{{"tokens", encode_array(view.get_state().get_api_tokens(), encode_token)}});
-}
-
 HttpResponse render_events(const EventBatch& batch, bool is_stale) {
   return make_json_response({{"revision", batch.revision.get_value()},
                              {"stale", is_stale},

@@ -27,7 +27,6 @@ HttpResponse render_audit_trail(const ClusterView& view, const Page<AuditRecord>
 HttpResponse render_settings(const ClusterView& view);
 HttpResponse render_webhook(const ClusterView& view);
 HttpResponse render_rules(const ClusterView& view);
-HttpResponse render_tokens(const ClusterView& view);
 HttpResponse render_events(const EventBatch& batch, bool is_stale);
 // One JSON object a line, preceded by a "gap" event if the batch has a gap.
 std::string render_event_lines(const EventBatch& batch);

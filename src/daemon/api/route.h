@@ -11,7 +11,7 @@
 namespace qfence {
 
 // Ordered by privilege. Public routes need no token, and share one rate limit.
-enum class Access { kPublic, kReadOnly, kAdmin };
+enum class Access { kPublic, kReadOnly, kOperator, kAdmin };
 
 // An authenticated request that matched a route.
 struct RouteCall {
@@ -20,6 +20,7 @@ struct RouteCall {
   std::string actor;  // The token's name; empty on a public route.
   std::string token_hash;
   bool is_admin = false;
+  std::vector<std::string> scope_tags;  // Empty unless the token's role is operator.
   Query query;
   // Call it once. An Error becomes the error document.
   std::function<void(Result<HttpResponse>)> respond;

@@ -36,10 +36,12 @@ std::optional<Result<std::string>> ProbeProcess::take_result() {
   if (!is_running_) {
     return std::nullopt;
   }
-  char byte = 0;
-  std::optional<Result<std::string>> result = ::recv(socket_.get(), &byte, 1, MSG_DONTWAIT) == 1
-                                                  ? process_->read_trimmed_output()
-                                                  : process_->wait_for_output(0s);
+  std::optional<Result<std::string>> result = process_->wait_for_output(0s);
+  if (char answer = 0; ::recv(socket_.get(), &answer, 1, MSG_DONTWAIT) == 1) {
+    const std::string output = process_->read_trimmed_output();
+    result =
+        answer == '0' ? Result<std::string>(output) : make_error(ErrorCode::kSystem, "{}", output);
+  }
   is_running_ = !result;
   return result;
 }

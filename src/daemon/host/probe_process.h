@@ -9,7 +9,7 @@
 namespace qfence {
 
 // Runs one subcommand of qfence-libvirt repeatedly. Loading libvirt's libraries costs several times
-// as much as a probe, so the process stays after a successful run (libvirt/probes/probe_loop.h).
+// as much as a probe, so the process stays after a run (libvirt/probes/probe_loop.h).
 // No method blocks.
 class ProbeProcess {
  public:

@@ -21,9 +21,10 @@ Status repeat_probe(ProbeFunction probe, LibvirtDriverOptions options) {
     }
     ::dup2(input.get(), STDIN_FILENO);
     options.uri = packet.substr(0, packet.find('\n'));
-    QFENCE_RETURN_IF_ERROR(probe(options));
+    const Status status = probe(options);
+    fmt::print("{}", status ? "" : status.error().message);
     std::ignore = std::fflush(stdout);
-    ::send(socket.get(), "", 1, MSG_NOSIGNAL);
+    ::send(socket.get(), status ? "0" : "1", 1, MSG_NOSIGNAL);
   }
 }
 

@@ -21,7 +21,8 @@ Route parse_operation(const Json& document, std::string method, const std::strin
   std::ranges::transform(method, method.begin(), ::toupper);
   Route route{method, path, Access::kReadOnly};
   if (operation.contains("security")) {
-    route.access = operation["security"].empty() ? Access::kPublic : Access::kAdmin;
+    route.access = std::array{Access::kPublic, Access::kAdmin, Access::kOperator}.at(
+        operation["security"].size());
   }
   for (const Json& entry : operation.value("parameters", Json::array())) {
     const Json& parameter =

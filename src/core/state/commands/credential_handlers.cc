@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
 #include "core/state/request_log.h"
+#include "core/state/token_scope.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -15,6 +16,7 @@ using cluster_pb::JoinToken;
 
 constexpr std::size_t kMaxSecretHashBytes = 128;
 constexpr std::uint32_t kMaxJoinTokenTtlMs = 86'400'000;
+constexpr std::uint32_t kMaxApiTokenTtlS = 10 * 365 * 86'400;
 
 ClusterMetadata& edit_credentials(Transaction& transaction) {
   transaction.get_result().have_credentials_changed = true;
@@ -43,8 +45,19 @@ Status apply_command(Transaction& transaction, const cluster_pb::CreateApiToken&
   const ApiToken& token = command.token();
   QFENCE_RETURN_IF_ERROR(validate_name("token name", token.name()));
   QFENCE_RETURN_IF_ERROR(validate_range("role", token.role(), 0, ApiToken::Role_MAX));
-  QFENCE_RETURN_IF_ERROR(check_new_token(token.secret_hash(), state.get_api_tokens().size()));
-  for (const ApiToken& existing : state.get_api_tokens()) {
+  QFENCE_RETURN_IF_ERROR(validate_tags(token.scope_tags()));
+  if (token.scope_tags().empty() == (token.role() == ApiToken::OPERATOR)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the role operator needs scope_tags, and no other role takes them");
+  }
+  QFENCE_RETURN_IF_ERROR(
+      token.has_ttl_s() ? validate_range("ttl_s", token.ttl_s(), 1, kMaxApiTokenTtlS) : Status());
+  std::vector<ApiToken> tokens = state.get_api_tokens();
+  std::erase_if(tokens, [&](const ApiToken& existing) {
+    return has_expired(existing, state, state.get_cluster_time_ms());
+  });
+  QFENCE_RETURN_IF_ERROR(check_new_token(token.secret_hash(), tokens.size()));
+  for (const ApiToken& existing : tokens) {
     if (existing.name() == token.name() || existing.secret_hash() == token.secret_hash()) {
       return make_error(ErrorCode::kConflict, "token {} already has this name or secret",
                         existing.name());
@@ -53,9 +66,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::CreateApiToken&
   if (state.has_feature_version(2)) {
     erase_idempotency_records(transaction.get_data(), token.name());
   }
-  edit_credentials(transaction)
-      .api_tokens.emplace_back(token)
-      .set_created_wall_time_ms(state.get_wall_time_ms());
+  ApiToken& stored = tokens.emplace_back(token);
+  stored.set_created_wall_time_ms(state.get_wall_time_ms());
+  stored.set_created_cluster_time_ms(token.has_ttl_s() ? state.get_cluster_time_ms() : 0);
+  edit_credentials(transaction).api_tokens = std::move(tokens);
   return {};
 }
 
@@ -66,10 +80,13 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveApiToken&
     return make_error(ErrorCode::kNotFound, "token \"{}\" does not exist",
                       sanitize_text(command.name(), kMaxNameLength));
   }
-  if (token->role() == ApiToken::ADMIN &&
-      std::ranges::count(tokens, ApiToken::ADMIN, &ApiToken::role) == 1) {
+  const auto is_permanent_admin = [](const ApiToken& other) {
+    return other.role() == ApiToken::ADMIN && !other.has_ttl_s();
+  };
+  if (is_permanent_admin(*token) && std::ranges::count_if(tokens, is_permanent_admin) == 1) {
     return make_error(ErrorCode::kConflict,
-                      "cannot remove token {}: it is the last admin token; create another first",
+                      "cannot remove token {}: it is the last admin token that does not expire; "
+                      "create another first",
                       command.name());
   }
   std::erase_if(edit_credentials(transaction).api_tokens,

@@ -7,6 +7,7 @@ import { reportError, showDialog } from './dialogs.js';
 import { createButton, createElement } from './dom.js';
 import { formatCount, formatQuantity } from './format.js';
 import { PRECONDITIONS_BY_VERB, describePreemption, isActive, isRunning, listMovingVms, listPlacements } from './vm-changes.js';
+import { mayChangeVm } from './view.js';
 
 const MAX_SEPARATE_READ_COUNT = 32;
 
@@ -86,7 +87,7 @@ export async function confirmBulkChange(verb, selectedVms) {
 
 export function showBulkActions(vms) {
   const buttons = Object.keys(ACTIONS_BY_VERB).map((verb) => {
-    const applicableVms = vms.filter(PRECONDITIONS_BY_VERB[verb] ?? Boolean);
+    const applicableVms = vms.filter(PRECONDITIONS_BY_VERB[verb] ?? Boolean).filter((vm) => mayChangeVm(verb, vm));
     return createButton(`${verb} ${formatCount(applicableVms.length)}`, () => confirmBulkChange(verb, applicableVms).catch(reportError),
       { disabled: applicableVms.length === 0 });
   });

@@ -6,7 +6,7 @@
 import { sendRequest } from './api.js';
 import { closeDialog, createNotification, reportError, showDialog } from './dialogs.js';
 import { createBanner, createButton, createElement, getElement } from './dom.js';
-import { view } from './view.js';
+import { isAdmin, view } from './view.js';
 
 const RETRY_TIMEOUT_MS = 120000;
 const POLL_INTERVAL_MS = 1000;
@@ -30,10 +30,10 @@ const isRefusal = (error) => error.outcome === 'refused' && !INCONCLUSIVE_CODES.
 // Whether data of `revision` lacks this page's latest change of `subject`.
 export const isPending = (subject, revision) => revision < (changeRevisionsBySubject.get(subject) ?? 0);
 
-export function createChangeButton(label, subject, revision, showConfirmation, isApplicable = true) {
+export function createChangeButton(label, subject, revision, showConfirmation, isApplicable = true, isPermitted = isAdmin()) {
   return createButton(label, () => showConfirmation().catch(reportError), {
-    disabled: !isApplicable || view.isReadOnly || isPending(subject, revision),
-    title: view.isReadOnly ? 'This token is read-only' : '',
+    disabled: !isApplicable || !isPermitted || isPending(subject, revision),
+    title: isPermitted ? '' : `This token is ${view.token.role === 'operator' ? 'only for starting, stopping and moving the VMs with its tags' : 'read-only'}`,
   });
 }
 

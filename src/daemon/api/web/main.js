@@ -11,7 +11,7 @@ import { loadDrains } from './maintenance.js';
 import { renderStatus, renderUnknownStatus } from './overview.js';
 import { renderRacks, renderUnknownRacks } from './racks.js';
 import { createRecovery } from './timeline.js';
-import { createUnknownText, refreshPanel, view } from './view.js';
+import { createUnknownText, isAdmin, refreshPanel, view } from './view.js';
 import { refreshVms, renderVms, setVmHosts } from './vms.js';
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -41,16 +41,17 @@ function signOut(signInError) {
 }
 
 function renderHeader() {
-  const { status, isCurrent, isReadOnly } = view;
+  const { status, isCurrent, token } = view;
   document.title = `${status.cluster_name} - qfence`;
   getElement('cluster-name').textContent = status.cluster_name;
   getElement('source').textContent = [
-    `served by ${status.host}`, isCurrent && `lease ${formatDuration(status.lease_ms)} · revision ${status.revision}`, isReadOnly && 'read-only',
+    `served by ${status.host}`, isCurrent && `lease ${formatDuration(status.lease_ms)} · revision ${status.revision}`,
+    token.role === 'read_only' && 'read-only', token.role === 'operator' && `operator of ${token.scope_tags.join(', ')}`,
   ].filter(Boolean).join(' · ');
   getElement('dashboard').classList.toggle('unknown', !isCurrent);
   getElement('rebalance').disabled = !isCurrent;
   getElement('eligible-hosts').disabled = !isCurrent;
-  getElement('failover-delay').disabled = !isCurrent || isReadOnly;
+  getElement('failover-delay').disabled = !isCurrent || !isAdmin();
 }
 
 // Without a quorum, the serving host still knows whether it is paused.
@@ -82,13 +83,10 @@ function renderCurrentView() {
   refreshPanel(getElement('events'), loadLatestEvents);
 }
 
-// Only an admin token may list the tokens.
-const checkReadOnly = () => readLocal('tokens').then(() => false, (error) => error.code === 'permission_denied' || Promise.reject(error));
-
 async function refreshPage() {
   const status = await sendRequest('GET', 'status');
   const { hosts } = await readLocal('hosts');
-  view.isReadOnly ??= await checkReadOnly();
+  view.token ??= (await readLocal('token')).token;
   Object.assign(view, { status, hosts });
   selectScreen();
   if (status.stale || !status.quorum.has_quorum) {
@@ -124,7 +122,7 @@ function consumeFragmentToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get('token');
   if (token) {
     setToken(token);
-    view.isReadOnly = null;
+    view.token = null;
     history.replaceState(null, '', location.pathname);
   }
 }

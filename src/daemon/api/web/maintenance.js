@@ -5,7 +5,7 @@ import { confirmChange, readBasis } from './changes.js';
 import { reportError, showDialog } from './dialogs.js';
 import { createDetail, createElement, createScrollingTable, createTable, createText, getElement } from './dom.js';
 import { formatQuantity, splitNames } from './format.js';
-import { view } from './view.js';
+import { isAdmin, view } from './view.js';
 
 const REBALANCE_PATH = 'cluster/rebalance';
 
@@ -108,7 +108,7 @@ async function confirmRebalancing() {
     moves.length > 0 && createScrollingTable(['VM', 'From', 'To', 'Method'],
       moves.map((move) => [move.vm, move.from, move.to, move.live ? 'migration' : 'restart'])),
   ];
-  if (view.isReadOnly || (!running && moves.length === 0)) {
+  if (!isAdmin() || (!running && moves.length === 0)) {
     showDialog('Rebalancing', content);
     return;
   }

@@ -2,7 +2,13 @@
 
 import { createText, updateChildren } from './dom.js';
 
-export const view = { isCurrent: false, isReadOnly: null, status: null, hosts: [] };
+export const view = { isCurrent: false, token: null, status: null, hosts: [] };
+
+const OPERATOR_VERBS = ['Enable', 'Disable', 'Restart', 'Relocate', 'Migrate'];
+
+export const isAdmin = () => view.token?.role === 'admin';
+
+export const mayChangeVm = (verb, vm) => isAdmin() || (OPERATOR_VERBS.includes(verb) && view.token.scope_tags.some((tag) => vm.tags?.includes(tag)));
 
 const shownRequestNumbers = new WeakMap();
 let requestCount = 0;

@@ -8,7 +8,7 @@ import { createBadge, createButton, createDetail, createElement, createPropertyL
 import { createEventTable } from './events.js';
 import { formatCount, formatDuration, formatResources } from './format.js';
 import { loadVmReadiness } from './readiness.js';
-import { createUnknownText, view } from './view.js';
+import { createUnknownText, mayChangeVm, view } from './view.js';
 import { PRECONDITIONS_BY_VERB, confirmDisable, confirmEnable, confirmMove } from './vm-changes.js';
 
 const PAGE_SIZE = 20;
@@ -37,7 +37,7 @@ const createReadinessBadge = (vm) => ['running', 'migrating'].includes(vm.state)
   && createBadge(vm.readiness);
 
 const createAction = (verb, vm, revision) =>
-  createChangeButton(verb, `vms/${vm.name}`, revision, () => CONFIRMATIONS_BY_VERB[verb](vm.name), PRECONDITIONS_BY_VERB[verb]?.(vm));
+  createChangeButton(verb, `vms/${vm.name}`, revision, () => CONFIRMATIONS_BY_VERB[verb](vm.name), PRECONDITIONS_BY_VERB[verb]?.(vm), mayChangeVm(verb, vm));
 
 async function loadExplanation(name) {
   const [{ vm, rules, history, revision }, readiness] = await Promise.all([readLocal(`vms/${name}/explain`), loadVmReadiness(name)]);
@@ -75,7 +75,7 @@ export function renderVms(page, error) {
   shownPage = page;
   updateChildren(getElement('vms'), page ? page.vms.map((vm) => createVmRow(vm, page.revision)) : [createRow([createUnknownText(error)])]);
   getElement('vm-count').textContent = page ? `${formatCount(page.total_count)} matching, page ${cursors.length + 1}` : '';
-  getElement('vm-bulk').disabled = !page?.total_count || view.isReadOnly;
+  getElement('vm-bulk').disabled = !page?.total_count || view.token.role === 'read_only';
   getElement('vm-previous').disabled = !page || cursors.length === 0;
   getElement('vm-next').disabled = !page?.next_cursor;
 }
