@@ -240,3 +240,10 @@ The last run. Seconds after the fault, for the 60 survivors:
 - **The wait is again the largest phase.** The Ceph fence ended 0.1 to 0.8 s after the lease for most hosts in all three runs, probably because most blocklist commands wait for the monitors' second proposal.
 - **qfence is 15% of the launches,** or about 1 s. `qfenced` and `qfence-rbd` are two thirds of that, and have not been profiled during launches.
 - **The boots:** [boot-admission.md](boot-admission.md) has the storms on Ceph.
+
+# After cheaper probes
+
+**The fifth question for separate machines:** what do `qfenced` and `qfence-rbd` compute on a host among 80, when idle, under 20 commands a second and during the launches? Four hosts on one machine lack the
+log's traffic, and the lab's 80 have no libvirt or Ceph.
+
+**The sixth:** do 2,000 hosts recover a quarter of themselves within 2 s of the short lease, without an election under load? One machine holds at most 1,000, and then measures its own saturation.

@@ -110,9 +110,9 @@ TEST_F(ApiDelegationTest, TokenExpires) {
   const std::string token = create_token(R"({"name": "ci", "role": "admin", "ttl_s": 60})");
   api_.token = token;
   const HttpResponse stream = api_.send_request("GET /v1/events?follow=true");
-  api_.advance_time(59s);
+  api_.backend.model.advance_time(59000);
   EXPECT_EQ(request_json(api_, "GET /v1/token")["token"]["expired"], false);
-  api_.advance_time(1s);
+  api_.backend.model.advance_time(1000);
   EXPECT_THAT(api_.send_request("GET /v1/status"), is_refusal(401, "token ci has expired"));
   EXPECT_THAT(api_.send_request("POST /v1/cluster/disarm"), is_refusal(401, "has expired"));
   EXPECT_EQ(stream.read_next_chunk(), std::nullopt);
