@@ -65,7 +65,7 @@ TEST_F(ApiDelegationTest, RequestOutsideTheScopeIsRefusedAsAWholeAndAudited) {
     EXPECT_THAT(api_.send_request(request_line, body), is_refusal(403, "token team")) << body;
     const Json record = request_json(api_, "GET /v1/audit?limit=1")["records"][0];
     EXPECT_EQ(record["actor"], "team");
-    EXPECT_EQ(record["subject"], request_line);
+    EXPECT_EQ(record["action"], "record_refusal " + request_line);
     EXPECT_THAT(record["error"].get<std::string>(), HasSubstr("token team"));
   }
   EXPECT_THAT(api_.send_request("POST /v1/vms/change",
