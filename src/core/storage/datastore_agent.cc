@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
@@ -117,6 +118,23 @@ void set_takeover_fields(const ClusterState& state, const Datastore& datastore,
   }
 }
 
+// A new Ceph client needs the monitors and several round trips, whereas a running guest needs only
+// the OSDs. So if a helper has never reached the pool, only a guest's own I/O shows a loss.
+bool may_guests_reach_pool(const ClusterState& state, const Host& host,
+                           const Datastore& datastore) {
+  if (datastore.spec.type() != cluster_pb::DatastoreSpec::RBD ||
+      datastore.get_attachment(host.id).health() == Attachment::LOST) {
+    return false;
+  }
+  auto guests = *host.vm_ids | std::views::filter([&](VmId id) {
+    return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
+                                      datastore.id);
+  });
+  return !guests.empty() && std::ranges::none_of(guests, [&](VmId id) {
+    return get_guest_status(*state.find_vm(id)).condition().state() == "io_blocked";
+  });
+}
+
 // Returns nullopt until the probes allow a verdict.
 std::optional<Attachment> derive_attachment(const Attachment& committed,
                                             const std::optional<storage_pb::Reply>& reply,
@@ -214,6 +232,8 @@ void DatastoreAgent::handle_reply(storage_pb::Reply reply) {
   for (auto& [key, task] : tasks_) {
     if (task.request_id == reply.id()) {
       task.request_id = 0;
+      task.has_helper_succeeded =
+          reply.error().empty() || (task.has_helper_succeeded && !reply.has_helper_ended());
       if (reply.error().empty() || reply.is_misconfigured()) {
         task.missed_round_count = 0;
       }
@@ -334,6 +354,10 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
   }
   std::optional<Attachment> attachment =
       derive_attachment(committed, task.reply, task.missed_round_count);
+  if (attachment && attachment->health() == Attachment::LOST && !task.has_helper_succeeded &&
+      may_guests_reach_pool(round.state, round.host, datastore)) {
+    attachment->set_health(Attachment::UNUSABLE);
+  }
   if (attachment && attachment->health() == Attachment::AVAILABLE) {
     attachment->set_confirmed_loss_count(task.reply_loss_count);
     attachment->set_is_released(is_scsi && !datastore.spec.fencing() && task.reply &&

@@ -50,6 +50,7 @@ class DatastoreAgent {
     MonotonicTime next_time;
     // Probes count rounds, not time, so that a pause of the daemon is not mistaken for a loss.
     int missed_round_count = 0;
+    bool has_helper_succeeded = false;  // Since the helper's start.
     // The Attachment.version that this task's request for is_registering replaces.
     std::optional<std::uint64_t> registration_version;
     // is_registering was set before this task began, as by a daemon that has since died.

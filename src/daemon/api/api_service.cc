@@ -142,26 +142,22 @@ void ApiService::handle_request(HttpRequest request, Responder respond) {
   run_deferred_updates();
   const std::uint64_t request_number = register_responder(std::move(respond));
   const auto call = std::make_shared<RouteCall>(RouteCall{.request = std::move(request)});
+  // The token is checked again, because it may have been removed while the body arrived.
+  const Result<const Route*> route = resolve_route(*call);
   call->respond = context_.bind_to_api_thread(
-      [this, request_number,
+      [this, request_number, is_read = route && is_authenticated_read(**route, *call),
        header =
            HttpRequest{.method = call->request.method,
                        .target = call->request.target,
                        .authorization = call->request.authorization}](Result<HttpResponse> result) {
+        // And once more: a read may apply the part of the log that removes the token.
+        if (is_read) {
+          result = authenticate_request(context_.backend, header.authorization)
+                       .and_then([&](const auto& /*token*/) { return std::move(result); });
+        }
         audit_and_complete(request_number, header, std::move(result));
       });
-  // The token is checked again, because it may have been removed while the body arrived.
-  if (const Result<const Route*> route = resolve_route(*call)) {
-    if (is_authenticated_read(**route, *call)) {
-      // And once more: the read may apply the part of the log that removes the token.
-      call->respond = context_.bind_to_api_thread([this, request_number,
-                                                   authorization = call->request.authorization](
-                                                      Result<HttpResponse> result) {
-        complete_request(request_number,
-                         authenticate_request(context_.backend, authorization)
-                             .and_then([&](const auto& /*token*/) { return std::move(result); }));
-      });
-    }
+  if (route) {
     (*route)->handle(call);
     if ((*route)->accepts_bulk_body) {
       std::string().swap(call->request.body);

@@ -77,7 +77,8 @@ TEST_F(ApiDelegationTest, RequestOutsideTheScopeIsRefusedAsAWholeAndAudited) {
 TEST_F(ApiDelegationTest, OnlyTheRoutesThatStartStopOrMoveVmsAcceptChanges) {
   api_.token = operator_token_;
   const std::regex permitted(
-      "/v1/(plan|vms/\\{name\\}/(enable|disable|restart|relocate|migrate|cancel-migration))");
+      "/v1/(plan|roll/preview|vms/\\{name\\}/"
+      "(enable|disable|restart|relocate|migrate|cancel-migration))");
   for (const Route& route : api_.service.get_routes()) {
     if (route.method != "GET") {
       const std::string path = std::regex_replace(route.path, std::regex("\\{name\\}"), "vm-1");

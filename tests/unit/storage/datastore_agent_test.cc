@@ -100,6 +100,25 @@ class DatastoreAgentTest : public ClusterFixture {
   std::function<bool(const Request&, Reply&)> edit_reply = [](auto&, auto&) { return true; };
 };
 
+TEST_F(DatastoreAgentTest, RestartedDaemonThatCannotConnectToCephStopsOnlyBlockedGuests) {
+  execute("set_datastore { create_only: true datastore { name: 'ceph' type: RBD pool: 'vms' } }");
+  run_for_seconds(30);
+  start_vm("db", "r1-h1", 1024,
+           R"(libvirt_xml: "<domain><devices><disk type='network'>"
+              "<source protocol='rbd' name='vms/db'/></disk></devices></domain>")");
+  run_for_seconds(2);
+  agents.erase("r1-h1");
+  fail_probes({1});
+  run_for_seconds(60);
+  EXPECT_EQ(get_attachment("ceph", "r1-h1").health(), Attachment::UNUSABLE);
+  EXPECT_EQ(get_vm("db").state, VmState::kRunning);
+
+  execute("report_guest { host: 1 vm: 1 epoch: 1 condition { state: 'io_blocked' } }");
+  run_for_seconds(40);
+  EXPECT_EQ(get_attachment("ceph", "r1-h1").health(), Attachment::LOST);
+  EXPECT_EQ(get_vm("db").state, VmState::kStopping);
+}
+
 TEST_F(DatastoreAgentTest, HostThatRebootedInAnOutageIsNoDestinationUntilItsStorageHasLasted) {
   start_guest();
   fail_probes({1, 2, 3});
