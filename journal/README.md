@@ -92,6 +92,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 
 - [Keeping the API out of a recovery's way](api-load.md)
 - [Removed tokens, concurrent edits and the API's memory](api-preconditions.md)
+- [The operator role and expiring tokens](delegation.md)
 - [Tags and selectors](tags-and-selectors.md)
 - [Incidents: record an outage instead of reconstructing it](incidents.md)
 - [Notifications: compare conditions, do not queue events](notifications.md)

@@ -3,7 +3,7 @@
 ## Problem
 
 On 80 two-core hosts, 40 idle supervisors took 6% of a core, and 15% during the launches. 0.5.0's took 0.0%. The targets for all of qfence:
-2% of a core when idle, and 4% at 20 commands a second. **Both are missed**, and so is the launch's 1.3 s.
+2% of a core when idle, and 4% at 20 commands a second. [Both are missed at 80 hosts](#what-remains-on-a-host-among-80).
 
 ## Cause
 
@@ -58,14 +58,40 @@ If libvirtd stalls for over 1 s between those two calls, its next write can be s
 A second reader showed that a disk switch and a host failure in that second would lose writes, so the deferral was removed again. A foreign event now costs a wakeup, a `read()` and two `fstat()` calls.
 **Every figure here, and in [where-the-time-goes.md](where-the-time-goes.md), was measured with the deferral.** The cost without it was not measured.
 
-## What remains
+## Resident probes, and inspections without librbd
 
-- **The samples, 1.3 to 1.8%**, with a flat profile. A guest with four queues sends four commands. `virDomainBlockStats` writes no status, but shows no pending request: as a filter it would miss one
-  stalled queue among busy ones, help no idle guest, and report 10 s later. A second monitor socket would be absent from adopted guests. Neither was built.
-- **The probes of libvirtd, 0.7 to 1.0%**: about two starts of `qfence-libvirt` every 10 s, at 18 ms each for libvirt's 60 libraries. That is also half of what a supervisor still costs in a launch.
-  Only a fork server or our own client for libvirt's protocol avoids it, for 2% of a launch.
-- **The re-inspection, 0.5%.** librbd copies its whole configuration for each open. It guards guests whose supervisor is from 0.5.0, and stays.
-- A start with file disks still resolves every other VM's path. That is the alias check; RBD guests skip it.
+The [monitor proxy](qmp-proxy.md) took the samples out of libvirtd. A profile then showed 35% of the daemon's and helpers' time in about three starts of `qfence-libvirt` every 10 s, nine tenths of it in the loader and the kernel,
+and 20% in librbd, which copies its whole configuration for each open.
+
+| option | result |
+|---|---|
+| Probe less often | An operator's new network would be seen later. Not built. |
+| A fork server | Saves the loader, but not the page faults, and the daemon would not be the probe's parent. Not built. |
+| **Each probe's process stays, and repeats its run on request** | Chosen. A timeout still kills it. The first version exited after a failure, and so left a third of the cost: hosts without TLS fail every migration probe. |
+| **List an image's watchers on its header object** | Chosen. Three requests instead of about twelve, also on the path of each launch. It needs librados's C++ API. |
+
+Four hosts with 30 guests each and one OSD, 60 s, one run each, with a load of 40 and then 110. Percent of a core for each host:
+
+| | `qfenced` | probes | `qfence-rbd` | supervisors and resident probes | watchdog | total |
+|---|---|---|---|---|---|---|
+| Before | 0.75 | 0.81 | 0.58 | 0.30 | 0.12 | 2.56 |
+| Both changes, with the first version of the probes | 0.73 | 0.28 | 0.28 | 0.36 | 0.14 | 1.79 |
+
+## What remains, on a host among 80
+
+bench/ceph_rack on separate two-core virtual machines, 40 guests on each; `perf` on 20 followers for 30 and 20 s. It covers `qfenced`, `qfence-rbd` and the watchdog; the supervisors and probes add about 0.5%.
+
+| percent of a core | median; range | of one host: main thread | lease thread | log's disk thread | domain guard | `qfence-rbd` | watchdog |
+|---|---|---|---|---|---|---|---|
+| Idle | 2.8; 2.0 to 4.5 | 1.0 | 0.95 | 0.1 | 0.2 | 0.4 | 0.15 |
+| 20 commands a second | 4.4; 3.6 to 8.1 | 2.45 | 0.9 | 0.7 | 0.4 | 0.1 | 0.15 |
+
+**So the targets of 2% and 4% are missed on these machines, by 1.3 and 0.9 points.** No function has over 5%, and half of the time is the kernel's, led by context switches, which are slow in nested virtualization.
+
+- The lease thread exchanges 320 datagrams a second with 79 voters, at 30 µs each. That is the price of renewals every 0.5 s; `renewal_mode=aggregated` lowers it, but needs one more second before a mark.
+- The main thread compares all 40 guests with the state at each round, on cold caches. Skipping unchanged guests could save about 0.5%, but a missed change would then stay missed.
+- Under commands, each host stores and applies every entry, and serves a share of the TLS handshakes.
+- In a rack's recovery, a survivor spent 2.1 CPU-seconds of about 14: 0.75 in the main thread, 0.6 in starting supervisors, 0.2 in the log's disk thread. Halving all of it would gain 0.5 s of 21.
 
 ## libvirt's 400 `qom-get` commands stay
 

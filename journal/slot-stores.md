@@ -56,7 +56,8 @@ Three monitors and three OSDs on loopback, synthetic addresses, the helper on on
 - The helper's monitor stops with the rack, and the fence begins 11 s later: confirmed 31.5 and 31.7 s after the fault before, and 15.5 and 14.7 s with pings every 2 s and a timeout of 4 s.
 - A failed fence or inspection is repeated after 0.1 s, with a back-off, instead of after 2 s or 10 s.
 
-Not built: a dummy entry that sets the phase of the monitors' timer, which any other commit would undo; and address ranges, which need an unfence.
+Not built: address ranges, which need an unfence; and a dummy entry that sets the phase of the monitors' timer. Any commit in the 0.6 s before the revocation would put all commands into one proposal.
+A dummy entry arranges that unless another commit came 0.55 to 1 s before it, so in about 78% of the cases instead of 30%, if a manager commits every 2 s. That gains 0.2 s on average, for an OSD map epoch at each suspicion.
 
 ## On the testbed
 
