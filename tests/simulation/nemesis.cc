@@ -328,6 +328,7 @@ void Nemesis::remove_host(const std::vector<HostId>& hosts, Duration duration) {
   }
   std::vector<cluster_pb::Command> commands(3);
   commands[0].mutable_drain_host()->set_host(host->get_name());
+  commands[0].mutable_drain_host()->set_force(cluster_.get_state().has_feature_version(3));
   commands[1].mutable_retire_host()->set_host(host->get_name());
   commands[2].mutable_remove_host()->set_host(host->get_name());
   for (int step = 0; step < 9; ++step) {

@@ -3,6 +3,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "base/check.h"
+#include "core/state/roll.h"
 #include "simulation/simulated_storage.h"
 
 namespace qfence {
@@ -83,6 +84,8 @@ void Workload::submit_random_request() {
         .offers = {"bridge", fmt::format("bridge br{}", random_.draw_index(2))}};
     cluster_.get_host(via).get_daemon().run_on_node(
         [status](Node& node, MonotonicTime /*now*/) { node.handle_hypervisor_status(status); });
+  } else if (is_fleet_step && random_.draw_percent(15)) {
+    cluster_.submit_change(via, make_maintenance_command());
   } else if (is_fleet_step && random_.draw_percent(50)) {
     cluster_.submit_change(via, make_fleet_command());
   } else if (random_.draw_percent(25)) {
@@ -148,7 +151,7 @@ cluster_pb::Command Workload::make_fleet_command() {
        "restart_vm <vm: '{vm}'>",
        "release_vm <vm: '{guest}'>",
        "cancel_migration <vm: '{vm}'>",
-       "drain_host <selectors: '{rack}'>",
+       "drain_host <selectors: '{rack}' force: {flag}>",
        "undrain_host <selectors: '{rack}' restore: true>",
        "undrain_host <selectors: ['{rack}', '{host}'] restore: {flag}>",
        "rebalance <mode: {number}>",
@@ -170,6 +173,41 @@ cluster_pb::Command Workload::make_fleet_command() {
   cluster_pb::Command command;
   QFENCE_CHECK(google::protobuf::TextFormat::ParseFromString(text, &command),
                "command {} is malformed", text);
+  return command;
+}
+
+// Mostly the roll's next step, by one of two runners.
+cluster_pb::Command Workload::make_maintenance_command() {
+  using cluster_pb::ChangeRoll;
+  const ClusterState& state = cluster_.get_state();
+  const cluster_pb::Roll* roll = find_roll(state);
+  const std::string runner = random_.draw_percent(90) ? "first" : "second";
+  cluster_pb::Command command;
+  if (state.are_vms_stopped() && random_.draw_percent(70)) {
+    command.mutable_start_vms();
+  } else if (random_.draw_percent(15)) {
+    command.mutable_stop_vms();
+  } else if (roll == nullptr) {
+    command.mutable_start_roll()->set_runner(runner);
+    command.mutable_start_roll()->set_by(
+        random_.draw_percent(50) ? cluster_pb::StartRoll::HOST : cluster_pb::StartRoll::RACK);
+  } else {
+    ChangeRoll& step = *command.mutable_change_roll();
+    step.set_runner(runner);
+    for (const Host* host : list_batch_hosts(state, *roll)) {
+      if (roll->phase() == cluster_pb::Roll::SERVICING &&
+          !contains_host(roll->serviced_hosts(), *host)) {
+        step.add_hosts(host->get_name());
+      }
+    }
+    constexpr std::array kSteps{ChangeRoll::DRAIN, ChangeRoll::SERVICE, ChangeRoll::RESTORE,
+                                ChangeRoll::FINISH};
+    step.set_action(step.hosts().empty() ? kSteps.at(roll->phase()) : ChangeRoll::SERVICED);
+    if (roll->runner().empty() || find_roll_failure(state, *roll) || random_.draw_percent(10)) {
+      step.set_action(random_.draw_element<ChangeRoll::Action>(
+          {ChangeRoll::RESUME, ChangeRoll::RESUME, ChangeRoll::STOP, ChangeRoll::CANCEL}));
+    }
+  }
   return command;
 }
 
@@ -198,6 +236,7 @@ cluster_pb::Command Workload::make_vm_command() {
     command.mutable_rebalance()->set_mode(cluster_pb::Rebalance::WITH_RESTARTS);
   } else if (percentile < 94) {
     command.mutable_drain_host()->set_host(host);
+    command.mutable_drain_host()->set_force(percentile == 93);
   } else if (percentile < 97) {
     command.mutable_undrain_host()->set_host(host);
     command.mutable_undrain_host()->set_restore(percentile > 94);

@@ -9,7 +9,7 @@ namespace qfence {
 
 enum class WorkloadKind {
   kVms,
-  kFleet,      // Adds tags, selections, restarts, rack drains, labels and host offers.
+  kFleet,      // Adds tags, selections, restarts, rack drains, rolls, labels and host offers.
   kSnapshots,  // Each VM is a libvirt guest that switches its disk often.
 };
 
@@ -26,6 +26,7 @@ class Workload {
   void schedule_snapshots(HostId host);
   cluster_pb::Command make_vm_command();
   cluster_pb::Command make_fleet_command();
+  cluster_pb::Command make_maintenance_command();
 
   SimulatedCluster& cluster_;
   Random& random_;

@@ -25,14 +25,14 @@ def get_placement(lab):
 def test_rack_drain_is_restored_and_a_blocked_one_fails_with_the_reason(start_lab):
     lab = start_migratable_fleet(start_lab, ["all"])
     placement = get_placement(lab)
-    run_command(lab, "host", "drain", "r1", "r2-h1", "--wait")
+    run_command(lab, "host", "drain", "r1", "r2-h1", "--force", "--wait")
     assert not list_vms_on(lab, "r1-") | list_vms_on(lab, "r2-h1")
     run_command(lab, "host", "undrain", "r1", "r2-h1", "--restore", "--wait")
     assert get_placement(lab) == placement
 
     pinned_vm = min(list_vms_on(lab, "r3-"))
     run_command(lab, "rule", "add", "required-location", "pin", "--vms", pinned_vm, "--racks", "r3")
-    result = lab.run_cli("host", "drain", "r3", "--wait")
+    result = lab.run_cli("host", "drain", "r3", "--force", "--wait")
     assert result.returncode != 0
     assert f"warning: VM {pinned_vm} cannot move" in result.stderr
     assert f"{pinned_vm}: every host with capacity is excluded by rule pin" in result.stderr
