@@ -78,7 +78,8 @@ bool needs_override(SimulatedCluster& cluster) {
   });
 }
 
-// Does what an operator would: powers hosts on, arms the cluster and cancels removals.
+// Does what an operator would: powers hosts on, arms the cluster, starts its VMs and cancels
+// removals.
 // Returns a description of a host that is not in its expected state yet; else empty.
 std::string repair_hosts(SimulatedCluster& cluster, const HostSet& lost_hosts) {
   const ClusterState state = cluster.get_state();
@@ -98,6 +99,10 @@ std::string repair_hosts(SimulatedCluster& cluster, const HostSet& lost_hosts) {
     } else if (!is_lost && !is_operational(cluster, state, host)) {
       problem = fmt::format("host {} is online but not operational", host.id);
     }
+  }
+  if (state.are_vms_stopped()) {
+    command.mutable_start_vms();
+    problem = "the VMs are stopped";
   }
   if (state.is_disarmed()) {
     command.mutable_arm();
@@ -135,12 +140,10 @@ bool has_idle_migration(const ClusterState& state) {
   }
   const cluster_pb::Settings& settings = state.get_settings();
   return total_count < std::max(1U, settings.max_migrations_per_cluster()) &&
-         std::ranges::any_of(
-             state.get_vms(),
-             [&](const Vm& vm) {
-               return vm.migration_phase == MigrationPhase::kQueued &&
-                      counts[vm.host] < settings.max_migrations_per_host();
-             });
+         std::ranges::any_of(state.get_vms(), [&](const Vm& vm) {
+           return vm.migration_phase == MigrationPhase::kQueued &&
+                  counts[vm.host] < settings.max_migrations_per_host();
+         });
 }
 
 // Tells a rebalancing or a queue of migrations, which move one VM after the other, from a VM that

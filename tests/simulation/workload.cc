@@ -189,8 +189,8 @@ cluster_pb::Command Workload::make_maintenance_command() {
     command.mutable_stop_vms();
   } else if (roll == nullptr) {
     command.mutable_start_roll()->set_runner(runner);
-    command.mutable_start_roll()->set_by(
-        random_.draw_percent(50) ? cluster_pb::StartRoll::HOST : cluster_pb::StartRoll::RACK);
+    command.mutable_start_roll()->set_by(random_.draw_percent(50) ? cluster_pb::StartRoll::HOST
+                                                                  : cluster_pb::StartRoll::RACK);
   } else {
     ChangeRoll& step = *command.mutable_change_roll();
     step.set_runner(runner);

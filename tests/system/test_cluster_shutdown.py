@@ -1,5 +1,8 @@
 """The shutdown of all VMs and all hosts, and their return."""
 
+import subprocess
+
+from libvirt_guests import add_vm, create_file_guest, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
@@ -64,3 +67,31 @@ def test_stop_continues_after_the_crash_of_the_leader(start_lab):
     assert result.returncode == 0, result
     vms = lab.get_vms(follower)
     assert all(vm["state"] == "running" for vm in vms.values())
+
+
+def test_hosts_that_shut_down_in_turn_keep_the_majority_for_the_last_guests(start_lab):
+    lab = start_lab(make_small_fleet(3, vm_count=6, lease_ms=None))
+    lab.inject("shutdown", hosts=["r1"])
+    wait_until(lambda: not lab.hosts["r1-h1"].get_processes())
+    lab.inject("shutdown", hosts=["r2"])
+    wait_until(lambda: {vm["host"] for vm in lab.get_vms("r3").values()} == {"r3-h1"})
+    lab.inject("shutdown", hosts=["r3"])
+    wait_until(lambda: not any(host.get_processes() for host in lab.hosts.values()))
+
+    lab.inject("restart", hosts=["all"])
+    reason = wait_until(lambda: lab.get_hosts("r1")["r3-h1"]["last_fence_reason"])
+    assert reason.startswith("it shut down cleanly, with no VM")
+
+
+def test_host_without_a_majority_asks_its_guest_to_shut_down(start_lab):
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", lease_ms=20000))
+    add_vm(lab, "db", create_file_guest(lab, "db")[0], initial_hosts=["r3"],
+           shutdown_timeout_ms=3000)
+    wait_for_state(lab, "db", "running")
+    uri = lab.cluster.hypervisor.get_uri(lab.hosts["r3-h1"])
+    with subprocess.Popen(["virsh", "-q", "-c", uri, "qemu-monitor-event", "--event", "POWERDOWN",
+                           "--timeout", "40"], stdout=subprocess.PIPE, text=True) as listener:
+        lab.inject("crash", hosts=["r1", "r2"])
+        lab.inject("shutdown", hosts=["r3"])
+        assert "POWERDOWN" in listener.communicate()[0]
+    wait_until(lambda: not lab.hosts["r3-h1"].get_processes())

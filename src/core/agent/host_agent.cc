@@ -112,6 +112,12 @@ void HostAgent::begin_shutdown() {
   schedule_update();
 }
 
+void HostAgent::set_stops_guests(bool stops_guests) {
+  if (std::exchange(stops_guests_, stops_guests) != stops_guests) {
+    schedule_update();
+  }
+}
+
 HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
                                        Duration round_trip, MonotonicTime now) {
   HostAgentOutput output;
@@ -150,6 +156,9 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
   const bool runs_guests = is_bound_to(*host) && host->state == HostState::kOnline &&
                            watchdog_.phase != WatchdogPhase::kFrozen;
   if (runs_guests) {
+    if (stops_guests_) {
+      vm_agent_.abandon_guests();
+    }
     vm_agent_.set_lost_claims(datastore_agent_.list_lost_claims());
     short_lease.deferred_vms.merge(list_vms_behind_nfs_fence(state, *host));
     ImageAgentOutput image_output =

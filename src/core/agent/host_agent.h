@@ -52,6 +52,9 @@ class HostAgent {
   void handle_leader_change();
   void set_detected_capacity(Resources capacity) { capacity_ = capacity; }
   void begin_shutdown();
+  // While it is set, each guest is shut down without a commit.
+  void set_stops_guests(bool stops_guests);
+  bool has_stopped_guests() const { return stops_guests_ && vm_agent_.have_all_stopped(); }
 
   // Precondition: `state` was up to date at some time after this daemon started.
   HostAgentOutput take_output(const ClusterState& state, HostId leader, Duration round_trip,
@@ -85,6 +88,7 @@ class HostAgent {
   ShortLeaseAgent short_lease_agent_;
   bool has_storage_ = true;
   bool is_shutting_down_ = false;
+  bool stops_guests_ = false;
   std::map<std::string, MonotonicTime> send_times_;  // By serialized command.
   MonotonicTime next_wakeup_;
   std::optional<MonotonicTime> freeze_time_;  // Set while the watchdog is in kFrozen.

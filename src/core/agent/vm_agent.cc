@@ -10,6 +10,7 @@
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/block_service_disks.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/guests/migration_abort.h"
 #include "core/state/vm_lifecycle.h"
 
@@ -390,6 +391,19 @@ void VmAgent::postpone_shutdown_timeouts(Duration freeze_duration) {
   }
 }
 
+void VmAgent::abandon_guests() {
+  for (auto& [id, instance] : instances_) {
+    instance.is_abandoned |= instance.get_phase() == InstancePhase::kRunning ||
+                             instance.get_phase() == InstancePhase::kSendFailed;
+  }
+}
+
+bool VmAgent::have_all_stopped() const {
+  return !instances_.empty() && std::ranges::all_of(instances_, [](const auto& item) {
+    return item.second.get_phase() == InstancePhase::kStopped;
+  });
+}
+
 std::vector<VmId> VmAgent::list_opened_vms(const ClusterState& state, HostId host) const {
   std::vector<VmId> ids;
   for (const auto& [id, instance] : instances_) {
@@ -415,7 +429,7 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
   std::vector<const Vm*> waiting_vms;
   std::size_t launch_count = 0;
   for (const VmId id : state.get_vm_ids(host.id)) {
-    const std::optional<DesiredInstance> desired = state.get_desired_instance(host.id, id);
+    std::optional<DesiredInstance> desired = state.get_desired_instance(host.id, id);
     Instance* instance = desired ? find_or_add_instance(id, desired->epoch) : nullptr;
     if (instance == nullptr) {
       continue;
@@ -426,7 +440,15 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
                                         datastore);
     });
     const bool has_guest_report = pass.report_guest(vm, image_progress_[id], *instance);
-    if (instance->has_lost_claim && instance->get_phase() != InstancePhase::kStopped) {
+    // An adopted or released domain belongs to plain libvirt.
+    const bool is_abandoned =
+        instance->is_abandoned && !desired->is_adoption && !is_being_released(vm);
+    if (is_abandoned) {
+      desired = {.epoch = desired->epoch, .goal = InstanceGoal::kStop};
+      pass.update_goal(vm, *desired, *instance);
+    }
+    if ((instance->has_lost_claim || is_abandoned) &&
+        instance->get_phase() != InstancePhase::kStopped) {
       pass.send_goal(vm, *desired, *instance);  // Also while a report awaits its commit.
     }
     // The next instance must start from the disks that a stopped one had last.

@@ -56,6 +56,9 @@ class VmAgent {
   void set_lost_claims(std::vector<DatastoreId> datastores) {
     lost_claims_ = std::move(datastores);
   }
+  // Shuts down each guest that runs now, whatever the committed state says from then on.
+  void abandon_guests();
+  bool have_all_stopped() const;
   // No launch or migration target of these VMs begins.
   void set_deferred_vms(std::set<VmId> ids) { deferred_vms_ = std::move(ids); }
   void set_boot_directives(const BootDirectives& directives);
@@ -88,6 +91,7 @@ class VmAgent {
     std::optional<MonotonicTime> kill_time;
     bool has_launch_timed_out = false;
     bool has_lost_claim = false;
+    bool is_abandoned = false;
     bool is_end_requested = false;  // Set only while the launch is stalled, or once it is killed.
     bool is_withdrawing = false;    // Until the watchdog has answered. No launch is commanded.
     MonotonicTime stop_report_time = MonotonicTime::max();

@@ -446,27 +446,14 @@ bool Node::can_run_agent() const {
 
 bool Node::is_synchronized() const { return can_run_agent() && !raft_.is_recovering(); }
 
-// Without a majority or a leader nothing can be handed over, so the host leaves once none of its
-// VMs runs.
-bool Node::has_left_cluster(bool has_majority, MonotonicTime now) const {
-  if (!agent_.is_shutting_down()) {
-    return false;
-  }
-  const bool can_commit = has_majority && now - leader_time_ < 5 * raft_.get_election_timeout();
-  const Host* self = get_state().find_host(options_.self);
-  const WatchdogPhase phase = agent_.get_watchdog_status().phase;
-  return self == nullptr || self->state != HostState::kOnline || phase == WatchdogPhase::kUnbound ||
-         (phase == WatchdogPhase::kFrozen && !can_commit) ||
-         ((self->is_leaving || !can_commit) && get_state().get_vm_ids(options_.self).empty());
-}
-
 // Only a follower can leave the notice with which its next boot completes a bare majority. So a
 // leader first hands over, unless it is the only voter or no other one takes over in time.
 void Node::update_shutdown(bool has_majority, MonotonicTime now) {
   if (raft_.get_leader().is_set()) {
     leader_time_ = now;
   }
-  if (!has_left_cluster(has_majority, now)) {
+  const bool can_commit = has_majority && now - leader_time_ < 5 * raft_.get_election_timeout();
+  if (!shutdown_.update_progress(get_state(), *report_, can_commit, agent_, now)) {
     departure_time_.reset();
     return;
   }

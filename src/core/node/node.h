@@ -15,6 +15,7 @@
 #include "core/log/cluster_clock.h"
 #include "core/log/entry_applier.h"
 #include "core/node/commit_pacer.h"
+#include "core/node/host_shutdown.h"
 #include "core/node/leadership_transfer.h"
 #include "core/node/lease_view_builder.h"
 #include "core/node/slot_executor.h"
@@ -188,7 +189,6 @@ class Node {
   void transfer_leadership_if_ineligible(MonotonicTime now);
   bool can_run_agent() const;
   bool is_synchronized() const;
-  bool has_left_cluster(bool has_majority, MonotonicTime now) const;
   void update_shutdown(bool has_majority, MonotonicTime now);
 
   NodeOptions options_;
@@ -219,7 +219,8 @@ class Node {
   MonotonicTime majority_time_;              // When this leader last reached a majority directly.
   LeadershipTransfer leadership_transfer_;
   MonotonicTime leader_time_;  // When this host last knew of a leader, or started.
-  std::optional<MonotonicTime> departure_time_;  // Since when has_left_cluster() holds.
+  HostShutdown shutdown_{options_.self};
+  std::optional<MonotonicTime> departure_time_;  // Since when this host has left the cluster.
 };
 
 }  // namespace qfence

@@ -170,6 +170,12 @@ void stop_with_cluster(Vm& vm) {
   vm.stays_stopped = vm.host.is_set();
 }
 
+void include_in_cluster_stop(Vm& vm) {
+  if (!vm.is_active() && vm.state != VmState::kError) {
+    set_cause(vm, VmCause::kClusterStopped);
+  }
+}
+
 void reassign_vm(Vm& vm, HostId target_host) {
   vm.target_host = target_host;
   if (vm.host.is_set()) {

@@ -17,6 +17,9 @@ void start_instance(Vm& vm, HostId host);
 void enable_vm(Vm& vm, VmCause cause, std::int64_t now_ms);
 void disable_vm(Vm& vm, VmCause cause);
 void stop_with_cluster(Vm& vm);
+// Call after an active VM has lost its instance during StopVms. StartVms then starts it, also
+// without HA.
+void include_in_cluster_stop(Vm& vm);
 // Stops the instance, if any, and reserves `target_host` for the next one. With an unset
 // target_host the VM is queued. Precondition: no migration is in progress.
 void reassign_vm(Vm& vm, HostId target_host);

@@ -51,10 +51,14 @@ void release_vms(Transaction& transaction, HostId host_id, const std::vector<VmI
         finish_migration_abort(vm, transaction.get_time_ms());
         return;
       }
+      const bool awaits_cluster_stop = state.are_vms_stopped() && vm.is_active();
       if (state.has_feature_version(2)) {
         keep_stopped_without_ha(vm);
       }
       handle_host_fenced(vm, get_fence_io_drain_ms(state, vm), transaction.get_time_ms());
+      if (awaits_cluster_stop) {
+        include_in_cluster_stop(vm);
+      }
       vm.queued_since_ms = failure_start_ms;
       if (vm.host.is_set()) {
         migration_targets.insert(vm.host);

@@ -247,12 +247,16 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
         !has_storage && needs_io_drain(*vm.spec)) {
       vm.io_drain_end_ms = transaction.get_time_ms() + state.get_settings().io_drain_ms();
     }
+    const bool awaits_cluster_stop = state.are_vms_stopped() && vm.is_active();
     const bool keeps_host = can_restart_on_host(state, vm, host);
     if (state.has_feature_version(2) && effect == ReportEffect::kInstanceFailed &&
         vm.state == VmState::kMigrating && report.stop_cause != StopCause::kLeaseLost) {
       keep_stopped_without_ha(vm);
     }
     apply_effect(effect, vm, host, report, has_storage, transaction.get_time_ms());
+    if (awaits_cluster_stop) {
+      include_in_cluster_stop(vm);
+    }
     if (state.has_feature_version(3) && effect == ReportEffect::kStopConfirmed &&
         vm.state == VmState::kQueued && is_queued_since_stop(vm)) {
       vm.queued_since_ms = vm.state_since_ms;
