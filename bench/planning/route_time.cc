@@ -28,6 +28,8 @@ constexpr auto kRequests = std::to_array<std::pair<const char*, const char*>>(
      {"GET /v1/cluster/rebalance", ""},
      {"POST /v1/plan", R"({"fail": ["r2-h1"]})"},
      {"POST /v1/plan", R"({"fail": ["r2"]})"},
+     {"POST /v1/roll/preview", R"({"by": "host", "selectors": ["r2-h1"]})"},
+     {"POST /v1/roll/preview", R"({"by": "rack", "selectors": ["r2"]})"},
      {"POST /v1/vms/vm-7/relocate?dry_run=true", "{}"}});
 
 // Each VM has a directory of its own, so no two have the same requirements.

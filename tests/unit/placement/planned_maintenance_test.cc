@@ -146,6 +146,22 @@ TEST_F(PlannedMaintenanceTest, RequestsDuringTheStopDecideWhatStarts) {
   EXPECT_EQ(locate_vm("disabled"), "stopped");
 }
 
+TEST_F(PlannedMaintenanceTest, StartServesTheHighestPriorityFirstOnFewerHosts) {
+  for (int number = 1; number <= 5; ++number) {
+    start_vm(fmt::format("vm-{}", number), fmt::format("r{}-h1", number), 8192,
+             fmt::format("priority: {}", 100 * number));
+  }
+  execute("stop_vms {}");
+  settle();
+  fence_host("r5-h1");
+  update_settings("max_starts_per_cluster: 1");
+  execute("start_vms {}");
+  run_planner();
+  EXPECT_EQ(locate_vm("vm-5"), "starting");
+  EXPECT_EQ(locate_vm("vm-4"), "waiting");
+  EXPECT_EQ(locate_vm("vm-1"), "queued");
+}
+
 TEST(ClusterStopTest, StartActivatesExactlyTheVmsThatWereActiveInAnyState) {
   for (std::uint64_t seed = 1; seed <= 100 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
@@ -165,6 +181,8 @@ TEST(ClusterStopTest, StartActivatesExactlyTheVmsThatWereActiveInAnyState) {
     }
     const Names expected_names = collect_active_vms();
     cluster.execute("stop_vms {}");
+    EXPECT_TRUE(predict_failure(cluster.get_state(), cluster.get_health(), {"r1"}));
+    compute_headroom(cluster.get_state(), cluster.get_health());
     cluster.settle();
     operations.heal_and_settle();
     for (const Host& host : cluster.get_state().get_hosts()) {
