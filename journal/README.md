@@ -38,6 +38,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 ## Fencing and storage
 
 - [Image keys and labels, on the host's side](image-labels.md)
+- [The 26 ways in which 0.6.0 could lose data](data-loss-rows.md)
 - [The watchdog's processes, timers and files](watchdog.md)
 - [A watchdog protocol that can change](watchdog-protocol.md)
 - [The watchdog's side of the short lease](short-lease-watchdog.md)

@@ -28,7 +28,7 @@ So a recovery commits nothing, and a restarted daemon needs no memory. A running
 - **A shard's store id** in an export's key would make the documented move of an image between shards need a confirmation. The key is the name; `was_written` prevents a blank disk.
 - **Multipath.** `dm:mpath-3600a…` on one host and `naa.600a…` on a host without multipath would have refused a failover as "other data". Both are normalized, and only NAA, EUI and UUID identifiers count as stable.
 - **Local bases.** A local backing file is either a template that each host has, or the VM's own data. Pinning all of them would end HA for the first kind; pinning none was a known issue.
-  A full hash costs seconds in a recovery. The key hashes the size, the first 2 MiB and 256 spread blocks. Two copies that differ only elsewhere pass, which stays a known issue.
+  A full hash costs seconds in a recovery. The key hashes the size, the first 2 MiB and 256 spread blocks. Two copies that differed only elsewhere passed, so a [cached digest](data-loss-rows.md) has replaced it.
 
 ## Labels
 

@@ -1,6 +1,7 @@
 # Everything that an installation has besides the programs, and the two Debian packages.
 
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY sysctl/ DESTINATION lib/sysctl.d)
 install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/qfence)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)

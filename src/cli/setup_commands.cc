@@ -15,6 +15,7 @@
 #include "cli/setup/key_rotation.h"
 #include "config/daemon_config.h"
 #include "core/state/disks/restored_disks.h"
+#include "core/state/migration/old_backups.h"
 #include "core/state/restore.h"
 
 namespace qfence::cli {
@@ -90,6 +91,14 @@ Status restore_cluster(Invocation& invocation) {
           "their disks changed after the backup: {}; check each with `qfence disk list` and run "
           "`qfence vm enable`, or restore with --trust-backup-disks",
           format_names(names, names.size())));
+    }
+  }
+  if (!invocation.has_argument("--trust-backup-states")) {
+    if (const std::vector<std::string> names = deactivate_unrecorded_vms(*backup); !names.empty()) {
+      print_notice(
+          "warning: no VM starts by itself, because a backup of 0.5.0 or earlier does not show "
+          "which ones had failed or awaited their adoption; enable each that may run, or restore "
+          "with --trust-backup-states");
     }
   }
   const Result<std::uint64_t> epoch_floor = read_epoch_floor(invocation.get_string("--backup"));
@@ -222,6 +231,8 @@ std::vector<Command> get_setup_commands() {
         output,
         {"--backup", Arity::kRequired, "The output of `cluster backup`"},
         {"--disable", Arity::kZeroOrMore, "Do not start these VMs, whose disks may have changed"},
+        {"--trust-backup-states", Arity::kFlag,
+         "Start the HA VMs of a backup of 0.5.0 or earlier: none had failed or awaited adoption"},
         {"--trust-backup-disks", Arity::kFlag,
          "Also start the VMs whose storage cannot show that their disks are current"},
         {"--old-hosts-are-stopped", Arity::kFlag, "Confirm that no host of the old cluster runs"},

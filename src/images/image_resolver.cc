@@ -13,6 +13,7 @@
 #include <span>
 
 #include "base/text.h"
+#include "core/guest/image_sources.h"
 #include "images/device_keys.h"
 #include "images/image_access.h"
 #include "images/label_file.h"
@@ -114,16 +115,11 @@ void set_inode_keys(const path& file, ResolvedImage& image) {
   });
 }
 
-// Returns the WritableDisk::identity for a name in the header of `parent`. It is empty for a URI or
-// a JSON object, from which libvirt derives a source by rules of its own.
+// Returns the WritableDisk::identity for a name in the header of `parent`, or an empty string.
 std::string identify_child(const path& parent, const std::string& name) {
-  const std::size_t protocol_end = name.find_first_of(":/");
-  if (name.starts_with("rbd:")) {
-    return name.find('@') == std::string::npos ? name.substr(0, name.find(':', protocol_end + 1))
-                                               : "";
-  }
-  if (name.empty() || (protocol_end != std::string::npos && name[protocol_end] == ':')) {
-    return {};
+  if (const std::size_t protocol_end = name.find_first_of(":/");
+      name.empty() || (protocol_end != std::string::npos && name[protocol_end] == ':')) {
+    return identify_protocol_name(name);
   }
   const path child = parent.parent_path() / name;
   return std::ranges::count(child, "..") != 0 ? resolve_links(child) : child.lexically_normal();
@@ -211,6 +207,8 @@ Result<ImageFacts> resolve_image(const ImageQuery& query) {
   } else {
     set_path_keys(query, file, image);
     facts.set_is_missing(!status);
+    image.set_can_hold_label(!status && !file.native().starts_with("/dev/") &&
+                             can_write_label_file(file));
   }
   if (status && S_ISREG(status->st_mode)) {
     set_inode_keys(file, image);

@@ -61,7 +61,7 @@ bool can_write_label_file(const path& image) {
   });
 }
 
-Status write_label_file(const path& image, const storage_pb::ImageLabel& label) {
+Result<bool> write_label_file(const path& image, const storage_pb::ImageLabel& label) {
   const path file = get_label_path(image);
   Status status;
   call_as_label_writer(image, [&] {
@@ -70,11 +70,15 @@ Status write_label_file(const path& image, const storage_pb::ImageLabel& label) 
                  : make_errno_error("create " + file.parent_path().string());
     return status.has_value();
   });
-  if (!status) {
-    // A truncation also works on a full file system.
-    call_with_owner_fallback(file, [&] { return ::truncate(file.c_str(), 0) == 0; });
+  if (status) {
+    return true;
   }
-  return status;
+  // A truncation also works on a full file system.
+  const bool is_erased = call_with_owner_fallback(file, [&] {
+    const FileDescriptor label_file(::open(file.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC));
+    return label_file.is_open() && ::fsync(label_file.get()) == 0;
+  });
+  return is_erased ? Result<bool>(false) : tl::unexpected(status.error());
 }
 
 std::unordered_set<std::string> list_labeled_files(const path& directory) {

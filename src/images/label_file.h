@@ -17,8 +17,9 @@ namespace qfence {
 Result<std::optional<storage_pb::ImageLabel>> read_label_file(const std::filesystem::path& image);
 // Where root is squashed, these two act as the owner of the image or of its directory.
 bool can_write_label_file(const std::filesystem::path& image);
-// After a failure, an earlier label is left empty if that is possible.
-Status write_label_file(const std::filesystem::path& image, const storage_pb::ImageLabel& label);
+// Returns false if it could only leave the earlier label empty.
+Result<bool> write_label_file(const std::filesystem::path& image,
+                              const storage_pb::ImageLabel& label);
 
 // The names of the files in `directory` that a VM has or had, also under an earlier release.
 std::unordered_set<std::string> list_labeled_files(const std::filesystem::path& directory);

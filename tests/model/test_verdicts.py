@@ -45,6 +45,12 @@ VARIANTS = {
         unlisted_server_counts commit_without_lock successor_ignores_lock""",
     ("image_coverage", "is_goal_reached"): """
         nfs_nvram_start_is_reachable rbd_nvram_start_is_reachable nfs_backing_start_is_reachable""",
+    ("disk_switch", "holds"): "none",
+    ("disk_switch", "has_second_writer"): "write_before_claim claim_ignores_owner",
+    ("disk_switch", "has_lost_write"): """
+        switch_without_pause resume_before_commit label_only_after_switch
+        switch_label_has_a_revision labels_are_reordered restore_ignores_label""",
+    ("disk_switch", "is_goal_reached"): "restore_after_switch_is_reachable",
     ("symlink", "holds"): "none",
     ("symlink", "has_two_winners"): "existing_name_counts link_removed_early asynchronous_export",
     ("symlink", "has_no_winner"): "status_decides",

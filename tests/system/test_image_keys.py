@@ -24,17 +24,17 @@ def lab(start_module_lab):
     return start_module_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
 
 
-def add_qcow2_guest(lab, name, options):
+def add_qcow2_guest(lab, name, options, enabled=True):
     xml, path = create_file_guest(lab, name)
     subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", "-o", options, path, "1M"],
                    check=True)
     add_vm(lab, name, xml.replace("cache=", "type='qcow2' cache="), initial_hosts=["r1"],
-           shutdown_timeout_ms=0)
-    wait_for_state(lab, name, "running")
+           shutdown_timeout_ms=0, enabled=enabled)
+    wait_for_state(lab, name, "running" if enabled else "stopped")
 
 
-def add_clone(lab, name, template):
-    add_qcow2_guest(lab, name, f"backing_file={template},backing_fmt=raw")
+def add_clone(lab, name, template, enabled=True):
+    add_qcow2_guest(lab, name, f"backing_file={template},backing_fmt=raw", enabled)
 
 
 def add_linked_guest(lab, name, path, **fields):
@@ -55,6 +55,33 @@ def test_template_of_a_stopped_clone_is_written_by_no_vm_and_no_commit(lab):
     add_linked_guest(lab, "editor", template)
     assert "is a backing image of VM" in wait_for_state(lab, "editor", "error")["reason"]
     assert template.read_bytes() == content
+
+
+def test_template_of_a_clone_that_has_not_run_is_written_by_no_vm(lab):
+    template = create_file_guest(lab, "golden")[1]
+    content = template.read_bytes()
+    add_clone(lab, "unstarted", template, enabled=False)
+    add_linked_guest(lab, "writer", template)
+    assert "backing image of VM unstarted" in wait_for_state(lab, "writer", "error")["reason"]
+    assert template.read_bytes() == content
+    run_checked(lab, "vm", "enable", "unstarted", "--wait")
+
+
+def test_pivot_fails_if_the_label_of_the_old_image_cannot_be_replaced(lab):
+    xml, path = create_file_guest(lab, "labeled")
+    add_vm(lab, "labeled", xml, initial_hosts=["r1"])
+    wait_for_state(lab, "labeled", "running")
+    label = path.parent / ".qfence/images" / path.name
+    label.unlink()
+    (label / "obstacle").mkdir(parents=True)  # Also root can neither replace nor truncate it.
+    run_virsh(lab, "r1-h1", f"blockcopy labeled vda {path}.copy --wait")
+    with pytest.raises(subprocess.CalledProcessError):
+        run_virsh(lab, "r1-h1", "blockjob labeled vda --pivot")
+    assert re.search(f"top +{path} ", lab.run_cli("disk", "list", "labeled").stdout)
+    shutil.rmtree(label)
+    run_virsh(lab, "r1-h1", "blockjob labeled vda --pivot")
+    wait_until(lambda: re.search(f"top +{path}.copy ",
+                                 lab.run_cli("disk", "list", "labeled").stdout))
 
 
 def test_data_file_that_only_a_header_names_goes_to_no_other_vm(lab):

@@ -13,7 +13,7 @@ import pytest
 
 from ceph_cluster import POOL, start_ceph_cluster
 from journal_guests import IMAGE_BYTES, JournalGuest
-from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
+from known_issue import poll_condition
 from libvirt_guests import add_vm, find_pids, run_virsh, wait_for_state
 from monitor_tap import MonitorTap
 from qfence_lab.fleet import make_small_fleet
@@ -227,8 +227,6 @@ def test_guest_that_is_killed_after_a_pull_keeps_the_pulled_writes(start_lab, ta
     guest.assert_increasing_numbers()
 
 
-@mark_slow
-@mark_known_issue("libvirt deletes a committed image that the stored chain still names")
 def test_guest_restarts_if_it_is_killed_at_the_end_of_a_deleting_commit(start_lab, tap_directory):
     lab = start_libvirt_lab(start_lab)
     start_guests([guest := FileGuest(lab, "db", tap_directory)])
@@ -242,8 +240,10 @@ def test_guest_restarts_if_it_is_killed_at_the_end_of_a_deleting_commit(start_la
     guest.tap.wait_for_breakpoint()
     epoch = lab.get_vms()["db"]["epoch"]
     os.kill(*find_pids(lab, "db"), signal.SIGKILL)
-    check_promise(poll_condition(lambda: (vm := lab.get_vms()["db"])["state"] == "running"
-                                 and vm["epoch"] > epoch, 15))
+    wait_until(lambda: (vm := lab.get_vms()["db"])["state"] == "running" and vm["epoch"] > epoch)
+    assert not middle.exists()
+    guest.wait_for_writes()
+    wait_until(lambda: str(middle) not in lab.run_cli("vm", "export").stdout)
 
 
 def test_commit_does_not_end_a_pause_of_the_operator(start_lab, tap_directory, executor):

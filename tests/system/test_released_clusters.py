@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from known_issue import check_promise, mark_known_issue
 from previous_release import use_previous_release
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -119,17 +118,17 @@ def test_daemon_refuses_a_cluster_that_is_below_feature_version_2(start_lab, tmp
     assert lab.get_json("/v1/status", "r1")["feature_version"]["current"] == 1
 
 
-def restore_release(start_lab, directory, release):
+def restore_release(start_lab, directory, release, *arguments):
     recorded = extract_archive(release, directory)
     lab = start_lab(make_small_fleet(vm_count=0))
     create_images(lab, recorded)
-    restore_backup(lab, directory / "restored", "--old-state-is-erased")
+    restore_backup(lab, directory / "restored", "--old-state-is-erased", *arguments)
     return lab, recorded
 
 
 @pytest.mark.parametrize("release", RELEASES)
 def test_restore_starts_the_vms_that_ran(start_lab, tmp_path, release):
-    lab, recorded = restore_release(start_lab, tmp_path, release)
+    lab, recorded = restore_release(start_lab, tmp_path, release, "--trust-backup-states")
     wait_for_restarts(lab, recorded, "r1")
     report = get_report(lab, "r1")
     assert_same_definitions(report, recorded)
@@ -140,8 +139,9 @@ def test_restore_starts_the_vms_that_ran(start_lab, tmp_path, release):
     run_checked(lab, "vm", "enable", "manual-1", "--wait")
 
 
-@mark_known_issue("a backup of 0.5.0 does not record that a VM is in the error state")
-def test_restore_of_an_earlier_backup_starts_no_failed_vm(start_lab, tmp_path):
-    lab, recorded = restore_release(start_lab, tmp_path, "0.5.0")
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_restore_of_a_backup_without_states_starts_no_vm_by_itself(start_lab, tmp_path, release):
+    lab, recorded = restore_release(start_lab, tmp_path, release)
     assert get_vms(recorded)["failed-1"]["state"] == "error"
-    check_promise(lab.get_vms("r1")["failed-1"]["state"] == "error")
+    run_checked(lab, "vm", "enable", "vm-1", "--wait")
+    assert [name for name, vm in lab.get_vms("r1").items() if vm["state"] != "stopped"] == ["vm-1"]

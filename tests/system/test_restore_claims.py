@@ -49,8 +49,6 @@ def test_old_cluster_that_regains_power_after_a_restore_writes_nothing(start_lab
                        "--old-hosts-are-stopped").returncode == 0
     for host in lab.hosts.values():
         host.state_directory.rename(tmp_path / host.name)
-        # Both clusters count incarnations from 1, and the checker must tell their leases apart.
-        host.lease_log_path.write_text(host.lease_log_path.read_text().replace(",1,", ",0,"))
     restart_hosts(tmp_path / "restored")
     wait_until(lambda: get_states() == {"running"})
     lab.inject("crash", hosts=["all"])

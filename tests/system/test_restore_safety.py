@@ -30,8 +30,6 @@ def restore_in_place(lab, tmp_path):
                        "--old-hosts-are-stopped", "--old-state-is-erased").returncode == 0
     for host in lab.hosts.values():
         shutil.rmtree(host.state_directory)
-        # Both clusters count incarnations from 1, and the checker must tell their leases apart.
-        host.lease_log_path.write_text(host.lease_log_path.read_text().replace(",1,", ",0,"))
     shutil.copytree(tmp_path / "restored", lab.cluster.cluster_directory, dirs_exist_ok=True)
     del lab.cluster.client  # The next one reads the new CA certificate and token.
     lab.inject("restart", hosts=["all"])

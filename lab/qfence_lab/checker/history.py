@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import cached_property
+from itertools import groupby
 from operator import itemgetter
 from typing import TypeVar
 
@@ -90,6 +91,19 @@ class History:
         return group_rows(self.reads, lambda row: str(row["vm"]["name"]))
 
     @cached_property
+    def final_leases_by_boot(self) -> dict[str, list[LeaseRow]]:
+        """Each host's last row before a crash or another incarnation. After a crash, a restored
+        cluster can give the host an incarnation that it had in the previous one."""
+        final_rows = {}
+        for host, rows in self.evidence.leases.items():
+            crash_times = sorted(
+                fault["applied_ns"] for fault in self.evidence.get_faults("crash")
+                if fault.get("target", "host") == "host" and host in fault["hosts"])
+            final_rows[host] = [[*group][-1] for _, group in groupby(
+                rows, lambda row: (row.incarnation, bisect_left(crash_times, row.time_ns)))]
+        return final_rows
+
+    @cached_property
     def final_leases(self) -> dict[tuple[str, int], LeaseRow]:
         """The last row of each (host, incarnation)."""
         return {(row.host, row.incarnation): row
@@ -118,7 +132,17 @@ class History:
     def find_final_lease(self, host: str, time_ns: int) -> LeaseRow | None:
         """Returns the last row of the newest incarnation that `host` had leased by `time_ns`."""
         lease = self.find_lease(host, time_ns + self.clock_skew_ns)
-        return self.final_leases[host, lease.incarnation] if lease else None
+        return next(row for row in self.final_leases_by_boot[host]
+                    if row.time_ns >= lease.time_ns
+                    and row.incarnation == lease.incarnation) if lease else None
+
+    def find_fenced_lease(self, event: Table) -> LeaseRow | None:
+        """Returns the last row of the incarnation that the host event `fenced` names."""
+        host = event["host"]
+        lease = self.find_final_lease(host, event["time_ns"])
+        if "incarnation" not in event or lease and lease.incarnation == event["incarnation"]:
+            return lease
+        return self.final_leases.get((host, event["incarnation"]))
 
     def get_margin_end_ns(self, lease: LeaseRow | None) -> int:
         """Subtracts what two clocks may drift apart during one lease, at 0.1% each."""

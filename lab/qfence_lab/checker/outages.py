@@ -23,7 +23,8 @@ def find_outages(history: History) -> list[Outage]:
     """Omits the VMs that were stopped on purpose before they ran again."""
     evidence = history.evidence
     fault_times = {lease: _find_fault_time(history, lease)
-                   for lease in history.final_leases.values() if _is_lost(history, lease)}
+                   for leases in history.final_leases_by_boot.values() for lease in leases
+                   if _is_lost(history, lease)}
     outages = []
     for instances in evidence.instances.values():
         covered_until_ns = 0

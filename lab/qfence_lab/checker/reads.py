@@ -42,8 +42,7 @@ def check_reads_after_margin(history: History) -> Iterator[str]:
     evidence = history.evidence
     for row in evidence.host_events if history.reads else []:
         if row["event"] == "fenced":
-            margin_end_ns = history.get_margin_end_ns(
-                history.final_leases.get((row["host"], row["incarnation"])))
+            margin_end_ns = history.get_margin_end_ns(history.find_fenced_lease(row))
             for read in history.reads:
                 if read["revision"] >= row["revision"] and read["complete_ns"] < margin_end_ns:
                     yield (f"{describe_response(evidence, read)} includes the fence of "

@@ -80,8 +80,7 @@ def _was_held(history: History, instance: Instance, write_ns: int, deadline_ns: 
 def _check_fence_times(history: History) -> Iterator[str]:
     format_time = history.evidence.format_time
     for row in history.evidence.get_host_events("fenced"):
-        lease = (history.final_leases.get((row["host"], row["incarnation"])) if "incarnation" in row
-                 else history.find_final_lease(row["host"], row["time_ns"]))
+        lease = history.find_fenced_lease(row)
         if lease and row["time_ns"] < history.get_margin_end_ns(lease):
             yield (f"{lease.host} was declared fenced at {format_time(row['time_ns'])}, before its "
                    f"deadline {format_time(lease.deadline_ns)} and the margin had passed")

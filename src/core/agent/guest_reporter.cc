@@ -87,7 +87,7 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
                                                   ? stored_condition.request_id()
                                                   : status.requests().rbegin()->id());
   }
-  guest.set_has_escaped(is_stopped && status.has_unmanaged_migration());
+  guest.set_has_unmanaged_migration(is_stopped && status.has_unmanaged_migration());
   if (const std::string& devices = status.devices(); !devices.empty()) {
     const Result<std::string> xml = compute_followed_xml(state, vm, devices);
     // An equal definition is not enough: an earlier report may be in flight, or committed beyond
@@ -96,9 +96,7 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
     if (!xml) {
       guest.mutable_condition()->set_problem(sanitize_text(xml.error().message));
     } else if (*xml == vm.spec->libvirt_xml() && sequence == stored_condition.device_sequence()) {
-      if (!images.awaits_labels) {
-        update.directives.set_stored_device_sequence(sequence);
-      }
+      update.directives.set_stored_device_sequence(sequence);
     } else {
       guest.set_devices(devices);
       guest.mutable_condition()->set_device_sequence(sequence);

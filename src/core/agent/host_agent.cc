@@ -92,8 +92,8 @@ void HostAgent::handle_applied_entry(const ClusterState& state, const ApplyResul
   const auto is_local = [&](VmId id) {
     return std::ranges::binary_search(local_vms, id) || vm_agent_.has_instance(id);
   };
-  if (result.have_settings_changed || result.has_membership_changed ||
-      std::ranges::binary_search(result.changed_hosts, self_) ||
+  if (image_agent_.handle_applied_entry(state, result) || result.have_settings_changed ||
+      result.has_membership_changed || std::ranges::binary_search(result.changed_hosts, self_) ||
       (!result.changed_hosts.empty() && has_storage_fences(state)) ||
       std::ranges::any_of(result.changed_vms, is_local)) {
     schedule_update();

@@ -17,8 +17,10 @@ using storage_pb::ImageQuery;
 using supervisor_pb::Failure;
 using supervisor_pb::Response;
 
-// A label only protects a restore, so a guest waits no longer for it. Its write continues.
+// A launch waits this long for a label that replaces no misleading one. Its write continues.
 constexpr Duration kLabelTimeout = 2s;
+// After this time it fails if such a label remains.
+constexpr Duration kObsoleteLabelTimeout = 20s;
 // No event tells this host that the other VM of a collision has changed.
 constexpr Duration kCollisionCheckInterval = 5s;
 
@@ -39,65 +41,19 @@ std::optional<Response> find_resolution_failure(const ImageResolution& resolutio
       error->code == ErrorCode::kSystem ? Failure::STORAGE_UNAVAILABLE : Failure::OTHER, *error);
 }
 
-// A VM that has never started has no keys, so only its source can match the target of a link.
-Status check_link_targets(const DiskTable& table, VmId vm, const std::vector<ImageFacts>& images) {
-  for (const ImageFacts& facts : images) {
-    cluster_pb::Image target;
-    target.set_source(facts.overlapping_source().empty() ? facts.canonical_path()
-                                                         : facts.overlapping_source());
-    if (const DiskTable::User user = table.find_other_user(vm, target, DiskTable::Use::kExclusive);
-        user.image != nullptr && facts.image().role() != ResolvedImage::BACKING) {
-      return make_error(ErrorCode::kConflict, "disk {} is also writable by VM {}",
-                        sanitize_text(facts.image().source()), table.get_disks(user.vm).vm_name());
-    }
-  }
-  return {};
-}
-
-// Has the helper compare each new writable image with the disks of the VMs that have no keys,
-// because they have not run since they were added, or since the upgrade.
-void add_unresolved_sources(const ClusterState& state, const Vm& vm,
-                            std::vector<ImageQuery>& queries) {
-  const DiskTable& table = state.get_data().disk_table;
-  for (ImageQuery& query : queries) {
-    const cluster_pb::Image* own = find_image(table.get_disks(vm.id), query.image().source());
-    if (query.image().role() != ResolvedImage::AUXILIARY ||
-        (own != nullptr && own->was_written()) ||
-        !WritableDisk{query.image().source()}.is_resolvable()) {
-      continue;
-    }
-    const auto add_source = [&](VmId owner, const std::string& source) {
-      if (owner != vm.id && WritableDisk{source}.is_resolvable() && is_valid_utf8(source)) {
-        query.add_compared_sources(source);
-      }
-    };
-    for (const cluster_pb::VmDisks& disks : table.get_records()) {
-      for (const cluster_pb::Image& image : disks.images()) {
-        if (!image.has_resolved() && is_written(image) && !image.is_shareable()) {
-          add_source(VmId(disks.vm()), image.source());
-        }
-      }
-    }
-    if (!state.has_feature_version(3)) {
-      for (const auto& [owner, disk] : state.get_data().disk_claims.list_claims()) {
-        add_source(disk.is_written() && !disk.is_shareable ? owner : vm.id, disk.identity);
-      }
-    }
-  }
-}
-
 }  // namespace
 
 // One pass over one instance.
 class ImageAgent::Reconciliation {
  public:
   Reconciliation(ImageRound& round, const Vm& vm, const InstanceReport* report, Instance& instance,
-                 std::vector<cluster_pb::Command>& commands)
+                 ImageInspector& inspector, std::vector<cluster_pb::Command>& commands)
       : round_(round),
         state_(round.state),
         vm_(vm),
         disks_(state_.get_data().disk_table.get_disks(vm.id)),
         instance_(instance),
+        inspector_(inspector),
         commands_(commands),
         is_current_(vm.host == round.host.id && vm.epoch == instance.epoch),
         is_open_(is_current_ && report != nullptr &&
@@ -106,26 +62,25 @@ class ImageAgent::Reconciliation {
 
   bool is_open() const { return is_open_; }
 
-  void reconcile_definition() {
-    const bool is_outdated = !update_resolution();
+  void reconcile_definition(bool is_switching) {
+    is_outdated_ = !update_resolution();
     if (!instance_.images.is_resolved()) {
       if (!is_open_) {
         instance_.progress.verdict = find_resolution_failure(instance_.images);
       }
-    } else if (!instance_.is_claimed && !is_outdated) {
-      claim_definition();
+    } else if (!instance_.is_claimed && !is_outdated_) {
+      claim_definition(is_switching);
     }
-    instance_.images.send_requests(round_, vm_);
-    const bool is_labeling = instance_.label_deadline && label_former_images();
-    if (instance_.label_deadline && !instance_.progress.verdict &&
-        !(instance_.images.is_busy() && is_before(*instance_.label_deadline))) {
-      instance_.progress.verdict.emplace();
+    if (instance_.label_deadline && !is_outdated_ && (is_switching || instance_.is_switching)) {
+      request_labels(is_switching);
     }
-    const bool is_pending = is_outdated || is_labeling || instance_.images.is_busy() ||
-                            (!instance_.label_deadline && !instance_.is_claimed);
-    instance_.progress.awaits_labels =
-        is_open_ && is_pending &&
-        is_before(instance_.resolution_time + (is_outdated ? 2 : 1) * kLabelTimeout);
+    if (instance_.label_deadline && !instance_.progress.verdict) {
+      instance_.progress.verdict = await_launch_labels();
+    }
+    if (!is_outdated_) {
+      instance_.images.send_requests(round_, vm_);
+    }
+    instance_.former_images.send_requests(round_, vm_);
   }
 
   void serve_requests(const SupervisorStatus& status) {
@@ -138,7 +93,7 @@ class ImageAgent::Reconciliation {
       if (std::ranges::count(responses, request.id(), &Response::request_id) != 0) {
         continue;
       }
-      std::optional<Response> response = serve_request(request);
+      std::optional<Response> response = serve_request(request, status.is_switching());
       if (!response) {
         return;
       }
@@ -157,6 +112,7 @@ class ImageAgent::Reconciliation {
   }
 
   // Returns false if the previous resolution must end first, so that its labels overwrite no newer.
+  // That may take any time for an image that the guest writes.
   bool update_resolution() {
     const std::tuple context{get_guest_status(vm_).condition().device_sequence(),
                              state_.get_data().metadata->feature_version,
@@ -166,10 +122,12 @@ class ImageAgent::Reconciliation {
                        instance_.spec->has_equal_xml(*vm_.spec)))) {
       return true;
     }
-    if (instance_.label_deadline &&
-        (instance_.images.is_busy() ||
-         instance_.former_images.value_or(ImageResolution()).is_busy()) &&
-        is_before(*instance_.label_deadline)) {
+    const auto is_top = [&](const ImageFacts& facts) {
+      return has_top_image(disks_, facts.image().source()) || !state_.has_feature_version(3);
+    };
+    if (instance_.images.is_labeling(is_top) ||
+        ((instance_.images.is_labeling() || instance_.former_images.is_labeling()) &&
+         is_before(*instance_.label_deadline))) {
       return false;
     }
     for (const ImageFacts& facts : instance_.images.list_facts()) {
@@ -186,9 +144,8 @@ class ImageAgent::Reconciliation {
     instance_.context = context;
     instance_.is_provisional = !is_current_;
     instance_.is_claimed = false;
-    instance_.former_images.reset();
+    instance_.former_images = {};
     instance_.label_deadline.reset();
-    instance_.resolution_time = round_.now;
     return true;
   }
 
@@ -226,7 +183,7 @@ class ImageAgent::Reconciliation {
     return need;
   }
 
-  void claim_definition() {
+  void claim_definition(bool is_switching) {
     const std::vector<ImageFacts> images = instance_.images.list_facts();
     const bool is_permitted = is_open_ || instance_.label_deadline;
     const Status status = is_permitted
@@ -247,26 +204,73 @@ class ImageAgent::Reconciliation {
       is_before(round_.now + kCollisionCheckInterval);
       return;
     }
+    // The claim precedes the sweep, which therefore omits this VM, and is evaluated again after it.
+    if (!is_permitted && is_current_ && begins_to_write(state_, vm_) &&
+        !await_sweep(instance_.launch_sweep)) {
+      return;
+    }
     instance_.is_claimed = *need == ClaimNeed::kNone;
     if (!is_current_) {
       instance_.progress.verdict.emplace();  // The migration's source still owns the labels.
     } else if (!instance_.label_deadline) {
       instance_.label_deadline = round_.now + kLabelTimeout;
-      instance_.images.request_labels(make_label(state_, vm_, images));
+      instance_.former_images = ImageResolution(list_former_queries());
+      instance_.former_images.request_labels(make_label(state_, vm_, images, false));
+      request_labels(is_switching);
     }
   }
 
-  // Returns whether a first attempt is outstanding.
-  bool label_former_images() {
-    if (!instance_.former_images) {
-      instance_.former_images = ImageResolution(list_former_queries());
+  // Requests a sweep unless `sweep` has the number of one.
+  bool await_sweep(std::uint64_t& sweep) {
+    if (sweep == 0) {
+      sweep = inspector_.request_sweep();
+      round_.next_wakeup = round_.now;
     }
-    ImageResolution& former_images = *instance_.former_images;
-    if (former_images.has_unlabeled_facts()) {
-      former_images.request_labels(make_label(state_, vm_, instance_.images.list_facts()));
+    return inspector_.has_completed_sweep(sweep);
+  }
+
+  void request_labels(bool is_switching) {
+    instance_.is_switching = is_switching;
+    instance_.images.request_labels(
+        make_label(state_, vm_, instance_.images.list_facts(), is_switching));
+  }
+
+  // Before its first write to a top image, the VM replaces each label that would let a restored
+  // cluster start on outdated data. Returns nullopt until the outcome is known.
+  std::optional<Response> await_launch_labels() {
+    if (instance_.images.is_busy() && is_before(*instance_.label_deadline)) {
+      return std::nullopt;
     }
-    former_images.send_requests(round_, vm_);
-    return former_images.is_busy();
+    if (is_open_ || !has_unwritten_top_image(disks_) ||
+        std::ranges::any_of(disks_.images(), &cluster_pb::Image::overrides_label)) {
+      return Response();
+    }
+    const auto is_replaced = [&](const ImageFacts& facts) {
+      const cluster_pb::Image* image = find_image(disks_, facts.image().source());
+      const cluster_pb::Image* successor =
+          image != nullptr ? find_image(disks_, image->superseded_by()) : nullptr;
+      return successor != nullptr && !successor->was_written();
+    };
+    const Result<bool> are_current =
+        instance_.images.have_current_labels(&ImageFacts::has_label).and_then([&](bool is_done) {
+          return is_done ? instance_.former_images.have_current_labels(is_replaced) : false;
+        });
+    if (are_current == true) {
+      return Response();
+    }
+    if (are_current && is_before(*instance_.label_deadline + kObsoleteLabelTimeout)) {
+      return std::nullopt;
+    }
+    return make_failure(
+        Failure::UNSAFE,
+        make_error(
+            ErrorCode::kSystem,
+            "{}, so a restored backup could start on outdated disks; repair that storage, or "
+            "run `qfence disk confirm {}` and back up the cluster",
+            are_current ? "the label of an earlier disk cannot be updated in time"
+                        : are_current.error().message,
+            vm_.get_name())
+            .value());
   }
 
   std::vector<ImageQuery> list_former_queries() {
@@ -292,7 +296,7 @@ class ImageAgent::Reconciliation {
   }
 
   // Returns nullopt until the outcome is known.
-  std::optional<Response> serve_request(const supervisor_pb::Request& request) {
+  std::optional<Response> serve_request(const supervisor_pb::Request& request, bool is_switching) {
     ImageResolution& resolution = instance_.requested_images;
     if (std::exchange(instance_.request_id, request.id()) != request.id()) {
       std::vector<ImageQuery> queries;
@@ -300,28 +304,42 @@ class ImageAgent::Reconciliation {
         *queries.emplace_back().mutable_image() = image;
       }
       add_compared_sources(state_, vm_, queries);
-      add_unresolved_sources(state_, vm_, queries);
       resolution = ImageResolution(std::move(queries));
+      instance_.request_sweep = 0;
     }
     resolution.send_requests(round_, vm_);
-    if (!resolution.is_resolved()) {
+    const bool has_new_target = std::ranges::any_of(request.images(), [&](const auto& image) {
+      const cluster_pb::Image* record = find_image(disks_, image.source());
+      return image.role() != ResolvedImage::BACKING && (record == nullptr || !is_written(*record));
+    });
+    if ((has_new_target && !await_sweep(instance_.request_sweep)) || !resolution.is_resolved()) {
       return find_resolution_failure(resolution);
     }
     const std::vector<ImageFacts> images = resolution.list_facts();
     const Result<ClaimNeed> need =
-        check_version_2_conflicts(state_, vm_, images, true)
-            .and_then(
-                [&] { return check_link_targets(state_.get_data().disk_table, vm_.id, images); })
-            .and_then([&] { return submit_claim(images, false); });
+        check_version_2_conflicts(state_, vm_, images, true).and_then([&] {
+          return submit_claim(images, false);
+        });
     if (!need) {
       return make_failure(Failure::UNSAFE, need.error());
     }
-    if (!is_current_ || !state_.has_feature_version(3)) {
-      return Response();
-    }
     // reconcile_guest() proposes that number.
     const bool is_state_current = get_guest_status(vm_).condition().request_id() >= request.id();
-    return *need == ClaimNeed::kNone && !submit_release(request) && is_state_current
+    if (is_current_ && state_.has_feature_version(3) &&
+        (*need != ClaimNeed::kNone || submit_release(request) || !is_state_current)) {
+      return std::nullopt;
+    }
+    return is_switching && is_current_ ? await_switch_labels() : Response();
+  }
+
+  // A collision of two running guests changes no label.
+  std::optional<Response> await_switch_labels() const {
+    const Result<bool> are_current = instance_.images.have_current_labels(
+        [](const ImageFacts& facts) { return is_exclusive_top(facts.image()); });
+    if (!are_current) {
+      return make_failure(Failure::STORAGE_UNAVAILABLE, are_current.error());
+    }
+    return (*are_current && instance_.is_switching && !is_outdated_) || !disks_.problem().empty()
                ? std::optional(Response())
                : std::nullopt;
   }
@@ -351,9 +369,11 @@ class ImageAgent::Reconciliation {
   const Vm& vm_;
   const cluster_pb::VmDisks& disks_;
   Instance& instance_;
+  ImageInspector& inspector_;
   std::vector<cluster_pb::Command>& commands_;
-  const bool is_current_;  // False for a migration's target until it owns the disks.
-  const bool is_open_;     // The guest runs, so no refusal can keep QEMU from its images.
+  const bool is_current_;     // False for a migration's target until it owns the disks.
+  const bool is_open_;        // The guest runs, so no refusal can keep QEMU from its images.
+  bool is_outdated_ = false;  // Instance::images belong to an earlier definition.
 };
 
 bool ImageAgent::handle_reply(const storage_pb::Reply& reply) {
@@ -362,10 +382,11 @@ bool ImageAgent::handle_reply(const storage_pb::Reply& reply) {
   }
   for (auto& [id, instance] : instances_) {
     if (instance.images.handle_reply(reply) || instance.requested_images.handle_reply(reply) ||
-        (instance.former_images && instance.former_images->handle_reply(reply))) {
-      break;
+        instance.former_images.handle_reply(reply)) {
+      return true;
     }
   }
+  inspector_.handle_reply(reply);
   return true;
 }
 
@@ -374,6 +395,7 @@ ImageAgentOutput ImageAgent::take_output(const ClusterState& state, const Host& 
                                          const std::set<VmId>& deferred_vms, MonotonicTime now) {
   ImageAgentOutput output;
   ImageRound round{state, host, now, last_request_id_};
+  inspector_.take_effects(round, output.reports);
   for (const VmId id : state.get_vm_ids(host.id)) {
     const Vm& vm = *state.find_vm(id);
     if (vm.spec->libvirt_xml().empty()) {
@@ -389,14 +411,14 @@ ImageAgentOutput ImageAgent::take_output(const ClusterState& state, const Host& 
     if (instance.epoch != desired->epoch) {
       instance = {.epoch = desired->epoch};
     }
-    Reconciliation pass(round, vm, report, instance, output.reports);
+    Reconciliation pass(round, vm, report, instance, inspector_, output.reports);
+    const SupervisorStatus status =
+        report != nullptr ? decode_supervisor_status(*report) : SupervisorStatus();
     if (pass.is_open() || desired->goal == InstanceGoal::kReceive ||
         (desired->goal == InstanceGoal::kRun && !desired->is_adoption)) {
-      pass.reconcile_definition();
+      pass.reconcile_definition(status.is_switching());
     }
-    if (report != nullptr) {
-      pass.serve_requests(decode_supervisor_status(*report));
-    }
+    pass.serve_requests(status);
     output.progress.emplace(id, instance.progress);
   }
   std::erase_if(instances_,

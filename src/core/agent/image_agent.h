@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "core/agent/image_inspector.h"
 #include "core/agent/supervisor_messages.h"
 #include "core/storage/image_resolution.h"
 
@@ -15,8 +16,6 @@ namespace qfence {
 struct ImageProgress {
   std::optional<supervisor_pb::Response> verdict;  // See SupervisorDirectives.image_verdict.
   std::vector<supervisor_pb::Response> responses;
-  // The labels may predate the VM's disks, so a change of those must not be acknowledged yet.
-  bool awaits_labels = false;
 };
 
 struct [[nodiscard]] ImageAgentOutput {
@@ -39,6 +38,10 @@ class ImageAgent {
 
   // Returns whether `reply` answers a request of this class.
   bool handle_reply(const storage_pb::Reply& reply);
+  // Returns whether take_output() is due, although no VM of this host may have changed.
+  bool handle_applied_entry(const ClusterState& state, const ApplyResult& result) {
+    return inspector_.handle_applied_entry(state, result);
+  }
   // The launch of deferred_vms has yet to be permitted.
   ImageAgentOutput take_output(const ClusterState& state, const Host& host,
                                const ReportFinder& find_report, const std::set<VmId>& deferred_vms,
@@ -56,17 +59,20 @@ class ImageAgent {
     bool is_provisional = false;  // They are resolved again once the guest runs.
     ImageResolution images;
     bool is_claimed = false;
-    std::optional<ImageResolution> former_images;
+    std::uint64_t launch_sweep = 0;  // The inspector's sweep that precedes the verdict.
+    ImageResolution former_images;
     std::set<std::string> previous_top_sources;
     std::optional<MonotonicTime> label_deadline;  // Set once the labels are requested.
-    MonotonicTime resolution_time;
+    bool is_switching = false;                    // The requested labels say so.
     std::uint64_t request_id = 0;
+    std::uint64_t request_sweep = 0;
     ImageResolution requested_images;
     ImageProgress progress;
   };
   class Reconciliation;
 
   std::map<VmId, Instance> instances_;
+  ImageInspector inspector_;
   std::uint64_t last_request_id_ = kFirstRequestId;
 };
 

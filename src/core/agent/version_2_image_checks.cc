@@ -36,7 +36,8 @@ const Vm* find_source_user(const ClusterState& state, const Vm& vm, const Writab
 const Vm* find_image_user(const ClusterState& state, const Vm& vm,
                           const storage_pb::ImageFacts& facts, bool is_job) {
   const WritableDisk disk = make_writable_disk(facts.image());
-  std::vector<std::string> sources{disk.identity, facts.overlapping_source()};
+  std::vector<std::string> sources{disk.identity, facts.overlapping_source(),
+                                   facts.canonical_path()};
   for (const ResolvedImage& top : facts.label().top_images()) {
     if (have_overlap(top, facts.image())) {
       sources.push_back(top.source());
@@ -49,7 +50,7 @@ const Vm* find_image_user(const ClusterState& state, const Vm& vm,
   }
   // An owner record of 0.6.0 does not tell under which path its VM has the image.
   const Vm* owner = state.find_vm(facts.label().vm());
-  return facts.label().cluster_id().empty() && sources.size() > 2 && is_other_active_vm(owner, vm)
+  return facts.label().cluster_id().empty() && sources.size() > 3 && is_other_active_vm(owner, vm)
              ? owner
              : nullptr;
 }
@@ -70,8 +71,12 @@ void add_compared_sources(const ClusterState& state, const Vm& vm,
       query.add_compared_sources(obsolete);
     }
     for (const auto& [id, claim] : claims) {
-      if (disk.is_resolvable() && (claim.identity.starts_with("/dev/") || claim.is_volume()) &&
-          disk.excludes(claim) && is_other_active_vm(state.find_vm(id), vm) &&
+      const bool is_compared =
+          query.image().role() == ResolvedImage::AUXILIARY && claim.is_written()
+              ? id != vm.id && claim.is_resolvable()
+              : (claim.identity.starts_with("/dev/") || claim.is_volume()) &&
+                    is_other_active_vm(state.find_vm(id), vm);
+      if (is_compared && disk.is_resolvable() && disk.excludes(claim) &&
           is_valid_utf8(claim.identity)) {
         query.add_compared_sources(claim.identity);
       }

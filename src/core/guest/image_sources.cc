@@ -1,5 +1,8 @@
 #include "core/guest/image_sources.h"
 
+#include <filesystem>
+
+#include "base/text.h"
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
@@ -58,6 +61,61 @@ Status set_network_source(pugi::xml_node source, const std::string& driver,
   return {};
 }
 
+// Returns the options of the lowest node. A key such as "file.driver" stands for nested objects.
+QmpValue parse_json_name(std::string_view text) {
+  constexpr std::size_t kMaxNameBytes = 1023;  // Of a qcow2 header.
+  QmpValue options = QmpValue::object();
+  if (const QmpValue object = QmpValue::parse(text.substr(0, kMaxNameBytes), nullptr, false);
+      object.is_object()) {
+    const QmpValue leaves = object.flatten();
+    for (const auto& [key, value] : leaves.items()) {
+      QmpValue* member = &options;
+      for (std::size_t begin = 1, end = 0; begin <= key.size(); begin = end + 1) {
+        end = std::min(key.find_first_of("./", begin), key.size());
+        *member = member->is_object() ? std::move(*member) : QmpValue::object();
+        member = &(*member)[key.substr(begin, end - begin)];
+      }
+      *member = value;
+    }
+  }
+  while (get_member(options, "file").is_object()) {
+    options = QmpValue(options["file"]);
+  }
+  if (const QmpValue& server = get_member(get_member(options, "server"), "0"); server.is_object()) {
+    options["server"] = QmpValue(server);
+  }
+  if (const std::string lun = get_text(options, "lun"); !lun.empty()) {
+    options["lun"] = parse_unsigned(lun).value_or(0);
+  }
+  return options;
+}
+
+// Takes SCHEME[+TRANSPORT]://[USER@]HOST[:PORT]/NAME[?socket=PATH], or the older form
+// nbd:HOST:PORT[:exportname=NAME], whose HOST:PORT may be unix:PATH.
+std::string identify_uri(const std::string& scheme, std::string rest) {
+  const auto cut_suffix = [&](std::string_view separator) {
+    const std::size_t index = rest.find(separator);
+    std::string suffix = index == std::string::npos ? "" : rest.substr(index + separator.size());
+    rest.resize(std::min(index, rest.size()));
+    return suffix;
+  };
+  const bool is_uri = rest.starts_with("//");
+  rest.erase(0, is_uri ? 2 : 0);
+  std::string socket = cut_suffix("?socket=");
+  const std::string name = cut_suffix(is_uri ? "/" : ":exportname=");
+  socket = rest.starts_with("unix:") ? cut_suffix("unix:") : socket;
+  rest.erase(0, rest.rfind('@') + 1);
+  const std::string port = cut_suffix(rest.starts_with('[') ? "]:" : ":");
+  std::erase_if(rest, [](char character) { return character == '[' || character == ']'; });
+  pugi::xml_document document;
+  const pugi::xml_node source = document.append_child("source");
+  set_attribute(source, "protocol", scheme.substr(0, scheme.find('+')));
+  set_attribute(source, "name", scheme == "ssh" || scheme == "nfs" ? "/" + name : name);
+  append_server(source, socket.empty() ? QmpValue{{"host", rest}, {"port", port}}
+                                       : QmpValue{{"type", "unix"}, {"path", socket}});
+  return identify_source(source);
+}
+
 void append_source(pugi::xml_node element, const BlockImage& image) {
   set_attribute(element, "type", image.type);
   element.append_copy(parse_xml(image.source_xml).first_child());
@@ -91,6 +149,30 @@ Result<BlockImage> describe_protocol_node(const QmpValue& options) {
   }
   image.source_xml = format_node(source);
   return image;
+}
+
+std::string identify_protocol_name(const std::string& name) {
+  const std::string scheme = name.substr(0, name.find(':'));
+  const std::string rest = name.substr(std::min(scheme.size() + 1, name.size()));
+  if (scheme == "json") {
+    const QmpValue options = parse_json_name(rest);
+    if (const std::string file = get_text(options, "filename"); !file.empty()) {
+      return file.starts_with('/') ? identify_protocol_name("file:" + file)
+                                   : identify_protocol_name(file.starts_with("json:") ? "" : file);
+    }
+    return options.contains("snapshot")
+               ? ""
+               : describe_protocol_node(options).map(&BlockImage::get_identity).value_or("");
+  }
+  if (scheme == "file" || scheme == "host_device") {
+    const std::filesystem::path file = rest.substr(rest.starts_with("///") ? 2 : 0);
+    return file.is_absolute() ? file.lexically_normal() : "";
+  }
+  if (scheme == "rbd") {
+    const std::string image = rest.substr(0, rest.find(':'));
+    return image.find('@') == std::string::npos ? "rbd:" + image : "";
+  }
+  return rest.starts_with("//") || scheme == "nbd" ? identify_uri(scheme, rest) : "";
 }
 
 unsigned int get_image_index(pugi::xml_node element) {

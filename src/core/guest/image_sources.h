@@ -12,6 +12,10 @@ namespace qfence {
 // cannot be fenced.
 Result<BlockImage> describe_protocol_node(const QmpValue& options);
 
+// Returns the WritableDisk::identity for a file name of QEMU that begins with a protocol, such as a
+// URI or "json:". It is empty for a snapshot of RBD, and for what no VM may write.
+std::string identify_protocol_name(const std::string& name);
+
 // `element` is a <disk>, <backingStore> or <mirror> of a running domain.
 unsigned int get_image_index(pugi::xml_node element);
 BlockImage describe_image_element(pugi::xml_node element);

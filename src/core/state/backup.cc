@@ -4,7 +4,6 @@
 
 #include "core/state/checksum.h"
 #include "core/state/commands/webhook_handlers.h"
-#include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/migration/local_disk_pins.h"
 #include "core/state/migration/old_backups.h"
@@ -51,15 +50,6 @@ cluster_pb::LocalDisk select_local_disk(const ClusterState& state, const Vm& vm)
              : find_local_disk(state, vm).value_or(cluster_pb::LocalDisk());
 }
 
-// Below feature version 2, each disk counts that is not pending, unless the VM has had no instance.
-void record_used_exports(const ClusterState& state, Vm vm, cluster_pb::Backup& backup) {
-  if (!state.has_feature_version(2) && (vm.epoch.is_set() || vm.previous_host.is_set())) {
-    record_opened_exports(state.get_data().definition_index, vm);
-  }
-  backup.add_opened_exports()->mutable_names()->Assign(vm.opened_exports->begin(),
-                                                       vm.opened_exports->end());
-}
-
 }  // namespace
 
 std::string encode_backup(const ClusterState& state,
@@ -102,7 +92,6 @@ std::string encode_backup(const ClusterState& state,
       if (!state.has_feature_version(3)) {
         *backup.add_local_disks() = select_local_disk(state, vm);
       }
-      record_used_exports(state, vm, backup);
       const Host* host =
           state.find_host(vm.get_final_host().is_set() ? vm.get_final_host() : vm.previous_host);
       backup.add_last_hosts(host != nullptr ? host->get_name() : "");

@@ -175,18 +175,6 @@ cluster_pb::LocalDisk restore_local_disk(const ClusterState& state,
   return disk;
 }
 
-// Without the record, each disk counts as used. A VM without a last host may have run on one that
-// has since been removed.
-void restore_opened_exports(const ClusterState& state, const cluster_pb::Backup& backup,
-                            int vm_index, Vm& vm) {
-  if (vm_index < backup.opened_exports_size()) {
-    const auto& names = backup.opened_exports(vm_index).names();
-    vm.opened_exports.get_mutable().assign(names.begin(), names.end());
-  } else {
-    record_opened_exports(state.get_data().definition_index, vm);
-  }
-}
-
 // Hosts are matched by name.
 ClusterState restore_placement(const ClusterState& state, const cluster_pb::Backup& backup,
                                const WarningSink& report_warning) {
@@ -201,7 +189,8 @@ ClusterState restore_placement(const ClusterState& state, const cluster_pb::Back
     const VmId id = state.find_vm(backup.vms(index).name())->id;
     Vm& vm = data.vms.get_mutable(id.get_value());
     vm.local_disk.get_mutable() = restore_local_disk(state, backup, index);
-    restore_opened_exports(state, backup, index, vm);
+    // Any disk may have been used since the backup, on a shard that a host no longer lists.
+    record_opened_exports(data.definition_index, vm);
   }
   for (const std::string& name : backup.drained_hosts()) {
     if (const Host* host = state.find_host(name); host != nullptr && !host->spec->is_witness()) {

@@ -12,10 +12,6 @@ using cluster_pb::ResolvedImage;
 using storage_pb::ImageFacts;
 using storage_pb::ImageLabel;
 
-bool is_exclusive_top(const ResolvedImage& image) {
-  return image.role() == ResolvedImage::TOP && !image.is_shareable();
-}
-
 // An imported label has only the epoch to tell its cluster by.
 bool is_newer_than_state(const ClusterState& state, const Vm& vm, const ImageLabel& label) {
   const ClusterMetadata& metadata = *state.get_data().metadata;
@@ -23,7 +19,7 @@ bool is_newer_than_state(const ClusterState& state, const Vm& vm, const ImageLab
     return nbd::get_generation(label.epoch()) != nbd::get_generation(vm.highest_epoch.get_value());
   }
   return label.cluster_id() != metadata.cluster_id &&
-         (label.cluster_id() != metadata.restored_cluster_id ||
+         (label.cluster_id() != metadata.restored_cluster_id || label.is_switching() ||
           LogIndex(label.revision()) > LogIndex(metadata.restored_revision));
 }
 
@@ -34,6 +30,13 @@ std::string describe_contradiction(const Vm& vm, const ResolvedImage& image,
     return fmt::format(
         "its owner is uncertain: before the restore, VM {} {}", sanitize_text(label.vm()),
         is_labeled_as_top(label, image) ? "last wrote it" : "had an overlay on it, or left it");
+  }
+  if (label.is_switching()) {
+    return fmt::format(
+        "its top image is uncertain: before the restore, the VM began to change its disks{}{}",
+        label.switch_targets().empty() ? "" : ", and may have last written ",
+        sanitize_text(
+            format_names({label.switch_targets().begin(), label.switch_targets().end()})));
   }
   if (label.top_images().empty()) {
     return "its top image is uncertain: before the restore, the VM's disks were all detached, or "
@@ -53,6 +56,10 @@ std::string describe_contradiction(const Vm& vm, const ResolvedImage& image,
 }
 
 }  // namespace
+
+bool is_exclusive_top(const ResolvedImage& image) {
+  return image.role() == ResolvedImage::TOP && !image.is_shareable();
+}
 
 bool have_overlap(const ResolvedImage& first, const ResolvedImage& second) {
   cluster_pb::Image first_record;
@@ -74,7 +81,7 @@ bool is_restored_cluster(const ClusterState& state) {
 }
 
 ImageLabel make_label(const ClusterState& state, const Vm& vm,
-                      const std::vector<ImageFacts>& images) {
+                      const std::vector<ImageFacts>& images, bool is_switching) {
   ImageLabel label;
   label.set_cluster_id(state.get_cluster_id());
   label.set_revision(state.get_revision().get_value());
@@ -88,14 +95,20 @@ ImageLabel make_label(const ClusterState& state, const Vm& vm,
       *top.mutable_alias_keys() = facts.image().alias_keys();
     }
   }
+  label.set_is_switching(is_switching);
+  for (const cluster_pb::Image& image : state.get_data().disk_table.get_disks(vm.id).images()) {
+    if (is_switching && image.is_job_target() && is_valid_utf8(image.source())) {
+      label.add_switch_targets(image.source());
+    }
+  }
   return label;
 }
 
 bool needs_label(const ImageFacts& facts, const ImageLabel& label) {
   const ResolvedImage& image = facts.image();
   const ImageLabel& stored = facts.label();
-  if (facts.is_missing() || !image.can_hold_label() || image.is_shareable() ||
-      image.role() == ResolvedImage::AUXILIARY) {
+  if (facts.is_missing() || (!image.can_hold_label() && stored.cluster_id().empty()) ||
+      image.is_shareable() || image.role() == ResolvedImage::AUXILIARY) {
     return false;
   }
   if (stored.cluster_id().empty()) {
@@ -103,6 +116,12 @@ bool needs_label(const ImageFacts& facts, const ImageLabel& label) {
   }
   if (!is_exclusive_top(image) && stored.vm() != label.vm()) {
     return is_labeled_as_top(stored, image) && !is_labeled_as_top(label, image);
+  }
+  if (is_exclusive_top(image)
+          ? stored.is_switching() != label.is_switching() ||
+                !std::ranges::equal(stored.switch_targets(), label.switch_targets())
+          : stored.is_switching() && !label.is_switching()) {
+    return true;
   }
   return stored.cluster_id() != label.cluster_id() || stored.vm() != label.vm() ||
          !std::ranges::is_permutation(stored.top_images(), label.top_images(), {},

@@ -43,7 +43,7 @@ ResolvedImage::Role get_resolved_role(ImageRole role) {
 }
 
 storage_pb::Request make_image_request(const ImageRound& round, const Vm& vm,
-                                       const ImageQuery& query) {
+                                       const ImageQuery& query, bool reads_templates) {
   const Datastore* datastore =
       round.state.get_data().datastore_table.find_disk_datastore(query.image().source());
   storage_pb::Request request;
@@ -60,7 +60,8 @@ storage_pb::Request make_image_request(const ImageRound& round, const Vm& vm,
   const cluster_pb::Image* record =
       find_image(round.state.get_data().disk_table.get_disks(vm.id), query.image().source());
   sent.set_may_be_template(
-      round.state.has_feature_version(3) && query.image().role() == ResolvedImage::BACKING &&
+      reads_templates && round.state.has_feature_version(3) &&
+      query.image().role() == ResolvedImage::BACKING &&
       (record == nullptr || (record->role() == cluster_pb::Image::BACKING &&
                              !record->was_written() && !record->resolved().is_local())));
   for (std::string& volume : list_labelled_slot_volumes(round.state)) {
@@ -98,7 +99,8 @@ std::vector<ImageQuery> list_image_queries(const cluster_pb::VmSpec& spec) {
   return queries;
 }
 
-ImageResolution::ImageResolution(std::vector<ImageQuery> queries) {
+ImageResolution::ImageResolution(std::vector<ImageQuery> queries, bool reads_templates)
+    : reads_templates_(reads_templates) {
   // Of two uses of one source, the one that writes it counts.
   std::ranges::stable_sort(queries, {},
                            [](const ImageQuery& query) { return query.image().role(); });
@@ -122,23 +124,26 @@ bool ImageResolution::handle_reply(const storage_pb::Reply& reply) {
   }
   task->request_id = 0;
   task->error.reset();
-  if (!reply.error().empty()) {
+  task->is_label_erased = reply.image().is_label_erased();
+  if (!reply.error().empty() || task->is_label_erased) {
     task->send_time +=
         kMinImageRetryInterval * (1 << std::min(task->failure_count++, kMaxImageBackoffExponent));
-    if (!task->facts && !reply.has_helper_ended() && (reply.is_misconfigured() || !task->is_rbd)) {
+    if (!task->is_label_erased && !reply.has_helper_ended() &&
+        (reply.is_misconfigured() || !task->is_rbd)) {
       task->error = {reply.is_misconfigured() ? ErrorCode::kInvalidArgument : ErrorCode::kSystem,
                      reply.error()};
     }
+    update_label(*task);
     return true;
   }
   task->failure_count = 0;
   if (task->query.has_new_label()) {
     *task->facts->mutable_label() = task->query.new_label();
     task->query.clear_new_label();
-    return true;
+  } else {
+    task->facts = reply.image();
   }
-  task->facts = reply.image();
-  has_unlabeled_facts_ = true;
+  update_label(*task);
   for (const ResolvedImage& child : reply.image().children()) {
     ImageQuery query;
     *query.mutable_image() = child;
@@ -157,20 +162,55 @@ void ImageResolution::send_requests(ImageRound& round, const Vm& vm) {
       continue;
     }
     storage_pb::Request& request =
-        round.requests.emplace_back(make_image_request(round, vm, task.query));
+        round.requests.emplace_back(make_image_request(round, vm, task.query, reads_templates_));
     request.set_id(task.request_id = ++round.last_request_id);
     task.is_rbd = request.datastore() != kImageHelperId;
     task.send_time = round.now;
   }
 }
 
-void ImageResolution::request_labels(const storage_pb::ImageLabel& label) {
-  has_unlabeled_facts_ = false;
-  for (Task& task : tasks_) {
-    if (task.is_complete() && needs_label(*task.facts, label)) {
-      *task.query.mutable_new_label() = label;
+// A write that has failed may have had any effect, so it is repeated in any case.
+void ImageResolution::update_label(Task& task) const {
+  if (label_ && task.facts && task.request_id == 0 &&
+      (task.query.has_new_label() || needs_label(*task.facts, *label_))) {
+    if (task.query.new_label().is_switching() != label_->is_switching()) {
+      task.send_time = {};  // A guest waits for this attempt.
+      task.error.reset();
     }
+    *task.query.mutable_new_label() = *label_;
   }
+}
+
+void ImageResolution::request_labels(storage_pb::ImageLabel label) {
+  label_ = std::move(label);
+  for (Task& task : tasks_) {
+    update_label(task);
+  }
+}
+
+Result<bool> ImageResolution::have_current_labels(
+    const std::function<bool(const ImageFacts&)>& matches) const {
+  bool are_current = label_.has_value();
+  for (const Task& task : tasks_) {
+    ImageFacts unresolved;
+    *unresolved.mutable_image() = task.query.image();
+    if (task.is_complete() || (task.is_label_erased && task.request_id == 0) ||
+        !matches(task.facts.value_or(unresolved))) {
+      continue;
+    }
+    if (task.error && task.request_id == 0) {
+      return make_error(ErrorCode::kSystem, "cannot update the label of disk {}: {}",
+                        sanitize_text(task.query.image().source()), task.error->message);
+    }
+    are_current = false;
+  }
+  return are_current;
+}
+
+bool ImageResolution::is_labeling(const std::function<bool(const ImageFacts&)>& matches) const {
+  return std::ranges::any_of(tasks_, [&](const Task& task) {
+    return task.facts && task.request_id != 0 && (!matches || matches(*task.facts));
+  });
 }
 
 bool ImageResolution::is_resolved() const {
@@ -194,7 +234,7 @@ bool ImageResolution::is_busy() const {
 
 std::optional<Error> ImageResolution::find_error() const {
   const auto task =
-      std::ranges::find_if(tasks_, [](const Task& other) { return other.error.has_value(); });
+      std::ranges::find_if(tasks_, [](const Task& other) { return !other.facts && other.error; });
   return task == tasks_.end() ? std::nullopt : task->error;
 }
 

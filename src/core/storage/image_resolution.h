@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,17 +32,24 @@ std::vector<storage_pb::ImageQuery> list_image_queries(const cluster_pb::VmSpec&
 class ImageResolution {
  public:
   ImageResolution() = default;
-  explicit ImageResolution(std::vector<storage_pb::ImageQuery> queries);
+  // With reads_templates, the key of a local backing file derives from its content.
+  explicit ImageResolution(std::vector<storage_pb::ImageQuery> queries,
+                           bool reads_templates = true);
 
   // Returns whether `reply` belongs to this object.
   bool handle_reply(const storage_pb::Reply& reply);
   void send_requests(ImageRound& round, const Vm& vm);
-  // Stores `label` on each resolved image that needs it.
-  void request_labels(const storage_pb::ImageLabel& label);
+  // Keeps `label` on each image that needs it, once that is resolved.
+  void request_labels(storage_pb::ImageLabel label);
+  // Returns whether no image that satisfies `matches` can have an earlier label than the requested
+  // one. Fails if the last attempt for such an image has failed.
+  Result<bool> have_current_labels(
+      const std::function<bool(const storage_pb::ImageFacts&)>& matches) const;
+  // Whether a write of a label is outstanding, for an image that satisfies `matches` if that is
+  // set.
+  bool is_labeling(const std::function<bool(const storage_pb::ImageFacts&)>& matches = {}) const;
 
   bool is_resolved() const;
-  // Whether an image was resolved after the last request_labels().
-  bool has_unlabeled_facts() const { return has_unlabeled_facts_; }
   std::vector<storage_pb::ImageFacts> list_facts() const;
   // Whether a first attempt to resolve or to label an image is outstanding.
   bool is_busy() const;
@@ -57,14 +65,17 @@ class ImageResolution {
     int failure_count = 0;  // Since the last success.
     std::optional<Error> error;
     bool is_rbd = false;
+    bool is_label_erased = false;  // The last attempt to write it has left an empty one.
 
     bool is_complete() const { return facts && !query.has_new_label(); }
   };
 
   void add_task(storage_pb::ImageQuery query);
+  void update_label(Task& task) const;
 
   std::vector<Task> tasks_;
-  bool has_unlabeled_facts_ = false;
+  std::optional<storage_pb::ImageLabel> label_;
+  bool reads_templates_ = true;
 };
 
 }  // namespace qfence

@@ -1,6 +1,7 @@
 #include "daemon/host/host_checks.h"
 
 #include <algorithm>
+#include <fstream>
 #include <sstream>
 #include <thread>
 
@@ -137,6 +138,18 @@ HostCheck check_storage(const HostRuntimeOptions& options) {
 
 }  // namespace
 
+// Every QEMU with a file or block disk has io='native', and takes one context for each I/O thread.
+HostCheck check_aio_limit(std::uint64_t max_event_count, std::size_t vm_count) {
+  constexpr std::uint64_t kEventsPerContext = 1024;
+  constexpr std::size_t kMaxGuestCount = 1024;
+  const std::uint64_t guest_count = max_event_count / kEventsPerContext;
+  const bool has_passed = guest_count >= std::min(vm_count, kMaxGuestCount);
+  return {"aio", has_passed,
+          fmt::format("fs.aio-max-nr={} permits {} guests with file or block disks on this host",
+                      max_event_count, guest_count),
+          has_passed ? "" : "set fs.aio-max-nr to at least 1048576, in /etc/sysctl.d"};
+}
+
 std::vector<HostCheck> run_host_checks(const HostRuntimeOptions& options, Duration lease,
                                        Duration stop_budget,
                                        const std::vector<std::string>& vm_names) {
@@ -144,6 +157,9 @@ std::vector<HostCheck> run_host_checks(const HostRuntimeOptions& options, Durati
   checks.push_back(check_storage(options));
   if (options.hypervisor == HypervisorKind::kLibvirt) {
     std::ranges::copy(check_libvirt(options, vm_names), std::back_inserter(checks));
+    std::uint64_t max_event_count = 0;
+    std::ifstream("/proc/sys/fs/aio-max-nr") >> max_event_count;
+    checks.push_back(check_aio_limit(max_event_count, vm_names.size()));
   }
   return checks;
 }

@@ -22,4 +22,7 @@ std::vector<HostCheck> run_host_checks(const HostRuntimeOptions& options, Durati
                                        Duration stop_budget,
                                        const std::vector<std::string>& vm_names = {});
 
+// Fails if a host with this fs.aio-max-nr could run out of contexts in a cluster of vm_count VMs.
+HostCheck check_aio_limit(std::uint64_t max_event_count, std::size_t vm_count);
+
 }  // namespace qfence

@@ -41,7 +41,7 @@ std::vector<std::string> MigrationProbe::list_offers() const {
       fmt::format("{} {}", offer_kind::kMigrationUri, get_migration_uri(options_))};
   for (const auto& [uri, peer] : peers_) {
     if (!peer.is_reachable) {
-      offers.push_back(fmt::format("{}{} {}", kLackedOfferPrefix, offer_kind::kMigrationUri, uri));
+      offers.push_back(fmt::format("{}{} {}", kMissingOfferPrefix, offer_kind::kMigrationUri, uri));
     }
   }
   return offers;

@@ -236,7 +236,7 @@ std::vector<std::string> parse_offers(const std::string& text) {
 bool lacks_offer(const std::vector<std::string>& host_offers, std::string_view offer) {
   return (has_offer_entry(host_offers, "", get_offer_kind(offer)) &&
           !has_offer_entry(host_offers, "", offer)) ||
-         has_offer_entry(host_offers, kLackedOfferPrefix, offer);
+         has_offer_entry(host_offers, kMissingOfferPrefix, offer);
 }
 
 bool has_offer_entry(const std::vector<std::string>& host_offers, std::string_view prefix,

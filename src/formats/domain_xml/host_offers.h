@@ -40,7 +40,7 @@ inline constexpr std::string_view kUsbDevice = "usb-device";
 
 }  // namespace offer_kind
 
-inline constexpr std::string_view kLackedOfferPrefix = "no ";
+inline constexpr std::string_view kMissingOfferPrefix = "no ";
 inline constexpr std::string_view kLocalOfferPrefix = "local ";
 inline constexpr std::string_view kSharedOfferPrefix = "shared ";
 inline constexpr std::string_view kSingleDirectorySuffix = "/.";

@@ -18,6 +18,9 @@ class ImageClaimer : public SupervisorModule {
     if (request_id_ && (proxy.phase != Phase::kClaiming || proxy.sequence != sequence_)) {
       control_.cancel_request(*std::exchange(request_id_, {}));
     }
+    control_.update_status([&](SupervisorStatus& status) {
+      status.set_is_switching(proxy.operation.kind == DiskOperation::Kind::kSwitch);
+    });
     if (proxy.phase == Phase::kClaiming && std::exchange(sequence_, proxy.sequence) != sequence_) {
       if (const Status status = submit_claim(proxy); !status) {
         answer_proxy(status);

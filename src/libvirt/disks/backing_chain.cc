@@ -110,7 +110,50 @@ Result<bool> is_backing_file_omitted(const std::filesystem::path& backing_path,
                                                            : is_overlay_of(backing_path, *stated);
 }
 
+// Returns the element that the header of `image` names, if the stated chain has others before it.
+Result<pugi::xml_node> find_header_backing_store(pugi::xml_node image, bool is_disk) {
+  const std::filesystem::path path = get_source_path(image.child("source"));
+  if (path.empty() || !image.child("backingStore").child("backingStore").child("source") ||
+      get_attribute(image.child(is_disk ? "driver" : "format"), "type") != "qcow2") {
+    return pugi::xml_node();
+  }
+  return read_backing_name(path).map([&](const std::string& name) {
+    return name.empty() ? pugi::xml_node()
+                        : find_lower_image(image.child("backingStore"), path.parent_path() / name);
+  });
+}
+
+// Its label shows that its file system is mounted.
+bool is_deleted(pugi::xml_node image) {
+  const std::filesystem::path path = get_source_path(image.child("source"));
+  const auto status = find_file_status(path);
+  return status && !*status && read_label_file(path).value_or(std::nullopt).has_value();
+}
+
 }  // namespace
+
+Result<std::string> remove_deleted_backing_stores(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  bool has_changed = false;
+  for (const pugi::xml_node disk : list_disks(document)) {
+    for (pugi::xml_node image = disk; image; image = image.child("backingStore")) {
+      const Result<pugi::xml_node> lower = find_header_backing_store(image, image == disk);
+      QFENCE_RETURN_IF_ERROR(lower);
+      const pugi::xml_node stated = image.child("backingStore");
+      bool has_deleted_image = false;
+      for (pugi::xml_node skipped = stated; *lower && skipped && skipped != *lower;
+           skipped = skipped.child("backingStore")) {
+        has_deleted_image |= is_deleted(skipped);
+      }
+      if (has_deleted_image) {
+        image.insert_move_before(*lower, stated);
+        image.remove_child(stated);
+        has_changed = true;
+      }
+    }
+  }
+  return has_changed ? format_node(document.child("domain")) : xml;
+}
 
 Result<std::filesystem::path> find_newer_overlay(
     const std::filesystem::path& base, const std::unordered_set<std::string>& skipped_paths) {

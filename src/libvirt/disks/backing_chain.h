@@ -22,4 +22,8 @@ Result<std::filesystem::path> find_newer_overlay(
 // omits a backing file that an image needs.
 Status check_backing_stores(pugi::xml_node disk);
 
+// Returns `xml` without the backing images that `blockcommit --delete` has merged and deleted
+// before the definition could follow.
+Result<std::string> remove_deleted_backing_stores(const std::string& xml);
+
 }  // namespace qfence

@@ -8,6 +8,7 @@
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
 #include "libvirt/devices/domain_status.h"
+#include "libvirt/disks/backing_chain.h"
 #include "libvirt/disks/image_locks.h"
 #include "libvirt/disks/top_image.h"
 #include "libvirt/domain_processes.h"
@@ -216,7 +217,8 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
             : restore_saved_tpm_state(source));
   }
   remove_transient_overlays(xml);
-  const Result<LibvirtDomain> domain = create_domain(options, control, xml);
+  const Result<LibvirtDomain> domain = remove_deleted_backing_stores(xml).and_then(
+      [&](const std::string& launch_xml) { return create_domain(options, control, launch_xml); });
   open_images->clear();
   QFENCE_RETURN_IF_ERROR(domain);
   const Result<std::string> live_xml = read_domain_xml(*domain);

@@ -120,7 +120,7 @@ void print_offer_kind(const std::vector<std::string>& queries, std::string_view 
     };
     for (const std::string& query :
          queries | std::views::filter(is_lacked) | std::views::take(kMaxNameCount)) {
-      fmt::print("{}{}\n", kLackedOfferPrefix, query);
+      fmt::print("{}{}\n", kMissingOfferPrefix, query);
     }
   }
 }

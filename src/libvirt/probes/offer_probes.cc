@@ -108,7 +108,7 @@ std::string_view probe_directory(const MountTypes& mounts, const std::filesystem
     return {};
   }
   // A mount point without its file system is empty.
-  return is_path_absent(path) || std::filesystem::is_empty(path, error) ? kLackedOfferPrefix
+  return is_path_absent(path) || std::filesystem::is_empty(path, error) ? kMissingOfferPrefix
                                                                         : kLocalOfferPrefix;
 }
 
@@ -216,7 +216,7 @@ void print_shared_pool(virStoragePool* pool, bool has_hook) {
       document.select_node("/pool[@type='dir' or @type='fs']/target/path").node();
   const std::string_view prefix =
       path.empty() ? std::string_view() : probe_directory(read_mount_types(), path.child_value());
-  if (prefix.empty() || (has_hook && prefix == kLackedOfferPrefix)) {
+  if (prefix.empty() || (has_hook && prefix == kMissingOfferPrefix)) {
     fmt::print("{}{} {}{}{}\n", kSharedOfferPrefix, offer_kind::kDirectory, kPoolDirectoryPrefix,
                escape_path(virStoragePoolGetName(pool)), kSingleDirectorySuffix);
   }
@@ -247,14 +247,14 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
     } else if (kind == offer_kind::kDirectory) {
       prefix = probe_directory(mounts, unescape_path(name));
       // A hook may mount a missing directory.
-      prefix = has_hook && prefix == kLackedOfferPrefix ? std::string_view() : prefix;
+      prefix = has_hook && prefix == kMissingOfferPrefix ? std::string_view() : prefix;
       if (prefix.empty() && shared_roots.size() < kMaxSharedRootCount) {
         shared_roots.insert(find_shared_root(mounts, unescape_path(name)));
       }
     } else if ((kind == offer_kind::kCpuModel && lacks_cpu_model(connection, name)) ||
                (kind == offer_kind::kDevice && is_path_absent(name)) ||
                (kind == offer_kind::kUsbDevice && lacks_usb_device(name))) {
-      prefix = kLackedOfferPrefix;
+      prefix = kMissingOfferPrefix;
     }
     if (!prefix.empty() && ++answer_count <= kMaxAnswerCount) {
       fmt::print("{}{}\n", prefix, query);

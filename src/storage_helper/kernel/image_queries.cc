@@ -1,20 +1,14 @@
 #include "storage_helper/kernel/image_queries.h"
 
-#include <fcntl.h>
-#include <fmt/ranges.h>
-#include <openssl/sha.h>
-
 #include <atomic>
 #include <future>
-#include <span>
 
-#include "base/os/files.h"
 #include "base/os/threads.h"
 #include "core/storage/image_labels.h"
-#include "images/image_access.h"
 #include "images/image_resolver.h"
 #include "images/label_file.h"
 #include "images/pool_volumes.h"
+#include "storage_helper/kernel/content_digest.h"
 #include "storage_helper/kernel/shard_labels.h"
 
 namespace qfence {
@@ -36,30 +30,12 @@ std::string find_export_name(const ImageQuery& query) {
   return source.substr(0, server_index).substr(kPrefix.size());
 }
 
-// Reading all of a template would delay a recovery by seconds. The samples cover its size, a qcow2
-// image's first tables, and the superblock of a raw image's first file system.
 Status set_content_key(ImageFacts& facts) {
-  constexpr off_t kHeadBytes = 2 << 20;
-  constexpr off_t kSampleBytes = 4096;
-  constexpr off_t kSampleCount = 256;
-  const FileDescriptor file = open_image(facts.canonical_path(), O_RDONLY);
-  const off_t size = ::lseek(file.get(), 0, SEEK_END);
-  std::string samples(kHeadBytes + kSampleCount * kSampleBytes, '\0');
-  bool has_failed = ::pread(file.get(), samples.data(), kHeadBytes, 0) < 0;
-  for (off_t index = 0; index < kSampleCount; ++index) {
-    const off_t offset = std::max<off_t>(size - kSampleBytes, 0) / (kSampleCount - 1) * index;
-    has_failed |=
-        ::pread(file.get(), &samples[kHeadBytes + index * kSampleBytes], kSampleBytes, offset) < 0;
-  }
-  if (has_failed) {
-    return make_errno_error("read " + facts.canonical_path());
-  }
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  ::SHA256(reinterpret_cast<const unsigned char*>(samples.data()), samples.size(), digest.data());
+  const Result<std::string> digest = obtain_content_digest(facts.canonical_path());
+  QFENCE_RETURN_IF_ERROR(digest);
   cluster_pb::ResolvedImage& image = *facts.mutable_image();
   image.add_alias_keys(image.storage_key());
-  image.set_storage_key(
-      fmt::format("content:{}/{:02x}", size, fmt::join(std::span(digest).first(12), "")));
+  image.set_storage_key("content:" + *digest);
   image.set_is_stable_key(true);
   image.set_is_local(false);
   return {};
@@ -149,8 +125,10 @@ Result<ImageFacts> run_image_query(const ImageQuery& query) {
     return query_shard_label(query, name);
   }
   if (query.has_new_label()) {
-    return write_label_file(locate_image(query), query.new_label()).map([] {
-      return ImageFacts();
+    return write_label_file(locate_image(query), query.new_label()).map([](bool is_written) {
+      ImageFacts facts;
+      facts.set_is_label_erased(!is_written);
+      return facts;
     });
   }
   Result<ImageFacts> facts = resolve_image(query);

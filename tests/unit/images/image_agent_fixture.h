@@ -67,6 +67,23 @@ class ImageAgentFixture : public ImageFixture {
     return "";
   }
 
+  // Returns the refusal, an empty string, or "pending".
+  std::string request_image(const std::string& vm, const std::string& name) {
+    status_.clear_requests();
+    supervisor_pb::Request& request = *status_.add_requests();
+    request.set_id(++last_request_id_);
+    if (!name.empty()) {
+      request.add_images()->set_source(directory_ / name);
+      request.mutable_images(0)->set_role(cluster_pb::ResolvedImage::AUXILIARY);
+    }
+    return get_response(vm);
+  }
+
+  std::string get_response(const std::string& vm) {
+    const SupervisorDirectives directives = run_agent(vm);
+    return directives.responses().empty() ? "pending" : directives.responses(0).failure().message();
+  }
+
   // Returns whether the supervisor gets the acknowledgement.
   bool switch_disks(const std::string& name, const std::string& disks) {
     status_.set_devices(format_domain(disks));
@@ -112,7 +129,8 @@ class ImageAgentFixture : public ImageFixture {
       if (update.command) {
         output.reports.push_back(*update.command);
       }
-      if (output.requests.empty() && (output.reports.empty() || !has_quorum_)) {
+      if (output.next_wakeup > now_ && output.requests.empty() &&
+          (output.reports.empty() || !has_quorum_)) {
         return update.directives;
       }
       if (pass_count == 20) {
@@ -142,7 +160,9 @@ class ImageAgentFixture : public ImageFixture {
   MonotonicTime now_{1h};
   bool has_quorum_ = true;
   std::set<std::string> hung_sources_;
+  std::set<std::string> read_only_sources_;  // Each write of their labels fails.
   std::vector<std::string> queried_sources_;
+  std::uint64_t last_request_id_ = 0;
   std::size_t claim_count_ = 0;
   std::size_t label_count_ = 0;
 
@@ -156,7 +176,9 @@ class ImageAgentFixture : public ImageFixture {
     label_count_ += query.has_new_label() ? 1 : 0;
     storage_pb::Reply reply;
     reply.set_id(request.id());
-    if (const Result<storage_pb::ImageFacts> facts = run_image_query(query)) {
+    if (query.has_new_label() && read_only_sources_.contains(query.image().source())) {
+      reply.set_error("Read-only file system");
+    } else if (const Result<storage_pb::ImageFacts> facts = run_image_query(query)) {
       *reply.mutable_image() = *facts;
       reply.mutable_image()->mutable_image()->clear_is_local();
     } else {

@@ -1,7 +1,6 @@
 // QEMU opens an image for writing only if the committed state assigns it to that VM.
 
 #include "unit/images/image_agent_fixture.h"
-#include "unit/known_issues/known_issue.h"
 
 namespace qfence {
 namespace {
@@ -10,20 +9,11 @@ using testing::HasSubstr;
 
 class ImageClaimsTest : public ImageAgentFixture {
  protected:
-  // Returns the refusal, an empty string, or "pending".
-  std::string request_image(const std::string& vm, const std::string& name) {
-    status_.clear_requests();
-    supervisor_pb::Request& request = *status_.add_requests();
-    request.set_id(++last_request_id_);
-    if (!name.empty()) {
-      request.add_images()->set_source(directory_ / name);
-      request.mutable_images(0)->set_role(cluster_pb::ResolvedImage::AUXILIARY);
-    }
-    const SupervisorDirectives directives = run_agent(vm);
-    return directives.responses().empty() ? "pending" : directives.responses(0).failure().message();
+  void add_disabled_vm(const std::string& name, const std::string& disks) {
+    model_->execute(fmt::format(
+        R"(apply_vms {{ vms {{ name: '{}' enabled: false memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})",
+        name, format_domain(disks)));
   }
-
-  std::uint64_t last_request_id_ = 0;
 };
 
 TEST_F(ImageClaimsTest, FirstLaunchWaitsForItsClaim) {
@@ -70,6 +60,21 @@ TEST_F(ImageClaimsTest, AcceptsAnAliasThatIsReadOnlyOrShareableInBothVms) {
   EXPECT_THAT(add_vm_with_link("exclusive", "a", ""), HasSubstr("also writable by VM"));
   EXPECT_THAT(add_vm_with_link("shareable", "b", "<shareable/>"), HasSubstr("VM web"));
   EXPECT_EQ(add_vm_with_link("reader", "b", "<readonly/>"), "");
+}
+
+TEST_F(ImageClaimsTest, AcceptsAnAliasOfATransientDiskOnlyAsAnotherTransientDisk) {
+  constexpr const char* kShared = "<transient shareBacking='yes'/>";
+  ASSERT_EQ(add_vm("db", format_disk("a", "vda", kShared)), "");
+  ASSERT_EQ(add_vm("web", format_disk("b")), "");
+  const auto add_vm_with_link = [&](const std::string& name, const char* target, const char* flag) {
+    std::filesystem::create_symlink(target, directory_ / name);
+    return add_vm(name, format_disk(name, "vda", flag));
+  };
+  EXPECT_EQ(add_vm_with_link("peer", "a", kShared), "");
+  EXPECT_THAT(add_vm_with_link("writer", "a", ""), HasSubstr("backing image of VM"));
+  remove_vm("writer");
+  EXPECT_THAT(add_vm_with_link("sharer", "a", "<shareable/>"), HasSubstr("backing image of VM"));
+  EXPECT_THAT(add_vm_with_link("reader", "b", kShared), HasSubstr("VM web"));
 }
 
 TEST_F(ImageClaimsTest, PendingDefinitionDoesNotStartOnAnAliasOfASupersededImage) {
@@ -136,9 +141,7 @@ TEST_F(ImageClaimsTest, RequestIsAnsweredOnlyAfterACommit) {
 TEST_F(ImageClaimsTest, RequestIsComparedWithTheDisksOfVmsThatHaveNotRun) {
   ASSERT_EQ(add_vm("db", format_disk("db")), "");
   std::filesystem::create_symlink(create_image("data"), directory_ / "link");
-  model_->execute(fmt::format(
-      R"(apply_vms {{ vms {{ name: 'new' enabled: false memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})",
-      format_domain(format_disk("link"))));
+  add_disabled_vm("new", format_disk("link"));
   EXPECT_THAT(request_image("db", "data"), HasSubstr("VM new"));
   EXPECT_EQ(request_image("db", "other"), "");
 }
@@ -170,24 +173,100 @@ TEST_F(ImageClaimsTest, FileThatTheLaunchCreatesIsResolvedOnceTheGuestRuns) {
   EXPECT_THAT(add_vm("web", format_disk("hard")), HasSubstr("VM db"));
 }
 
-using ImageClaimsKnownIssueTest = ImageClaimsTest;
-
-TEST_F(ImageClaimsKnownIssueTest, ProtectsTheTemplateOfACloneThatHasNotRun) {
+TEST_F(ImageClaimsTest, ProtectsTheTemplateOfACloneThatHasNotRun) {
   create_image("overlay", create_image("base"));
-  model_->execute(fmt::format(
-      R"(apply_vms {{ vms {{ name: 'new' enabled: false memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})",
-      format_domain(format_disk("overlay"))));
-  CHECK_KNOWN_ISSUE(!add_vm("editor", format_disk("base")).empty(), "no host has read its header");
+  add_disabled_vm("new", format_disk("overlay"));
+  EXPECT_THAT(add_vm("editor", format_disk("base")), HasSubstr("backing image of VM new"));
+  ASSERT_EQ(add_vm("db", format_disk("db")), "");
+  EXPECT_THAT(request_image("db", "base"), HasSubstr("VM"));
+  remove_vm("editor");
+  EXPECT_THAT(request_image("db", "base"), HasSubstr("backing image of VM new"));
+  model_->execute("enable_vm { vm: 'new' }");
+  EXPECT_EQ(launch_vm("new"), "");
 }
 
-TEST_F(ImageClaimsKnownIssueTest, RefusesALocalBaseThatDiffersBetweenTheSamples) {
+TEST_F(ImageClaimsTest, TemplateThatHasRunDoesNotStartBelowANewClone) {
+  ASSERT_EQ(add_vm("golden", format_disk("base")), "");
+  model_->execute("disable_vm { vm: 'golden' }");
+  model_->settle();
+  create_image("overlay", "json:{\"file.driver\":\"file\",\"file.filename\":\"" +
+                              (directory_ / "base").string() + "\"}");
+  add_disabled_vm("new", format_disk("overlay"));
+  model_->execute("enable_vm { vm: 'golden' }");
+  EXPECT_THAT(launch_vm("golden"), HasSubstr("backing image of VM new"));
+}
+
+TEST_F(ImageClaimsTest, ProtectsTheLinkedDiskOfAVmThatHasNotRun) {
+  std::filesystem::create_symlink(create_image("data"), directory_ / "link");
+  add_disabled_vm("new", format_disk("link"));
+  EXPECT_THAT(add_vm("web", format_disk("data")), HasSubstr("also writable by VM new"));
+}
+
+TEST_F(ImageClaimsTest, VmThatHasNotRunTakesNoImageFromItsWriter) {
+  ASSERT_EQ(add_vm("db", format_disk("data")), "");
+  std::filesystem::create_symlink("data", directory_ / "link");
+  create_image("overlay", directory_ / "data");
+  add_disabled_vm("alias", format_disk("link"));
+  add_disabled_vm("clone", format_disk("overlay"));
+  ASSERT_EQ(add_vm("web", format_disk("web")), "");
+  model_->fence_host(get_host("db").get_name());
+  has_quorum_ = false;
+  EXPECT_EQ(launch_vm("db"), "");
+}
+
+TEST_F(ImageClaimsTest, HungPathOfAVmThatHasNotRunDelaysOnlyOneStartOfEachHost) {
+  add_disabled_vm("new", format_disk("hung"));
+  hung_sources_.insert(directory_ / "hung");
+  EXPECT_EQ(add_vm("db", format_disk("db")), "no verdict");
+  now_ += 2s;
+  EXPECT_EQ(launch_vm("db"), "");
+  EXPECT_EQ(request_image("db", "copy"), "");
+  EXPECT_EQ(std::ranges::count(queried_sources_, (directory_ / "hung").string()), 1);
+}
+
+TEST_F(ImageClaimsTest, IdleHostInspectsANewVm) {
+  ASSERT_EQ(add_vm("db", format_disk("db")), "");
+  create_image("overlay", create_image("base"));
+  add_disabled_vm("new", format_disk("overlay"));
+  ASSERT_TRUE(agents_[get_vm("db").host].handle_applied_entry(model_->get_state(),
+                                                              {.changed_vms = {get_vm("new").id}}));
+  run_agent("db");
+  now_ += 5s;
+  run_agent("db");
+  hung_sources_.insert(directory_ / "overlay");
+  EXPECT_THAT(add_vm("editor", format_disk("base")), HasSubstr("backing image of VM new"));
+}
+
+TEST_F(ImageClaimsTest, RefusesALocalBaseThatDiffersInOneByte) {
   const std::string base = create_image("local/base");
   std::filesystem::resize_file(base, 64 << 20);
   create_image("overlay", base);
   ASSERT_EQ(add_vm("db", format_disk("overlay")), "");
-  std::fstream(base).seekp((3 << 20) + 50'000).put('x');
-  model_->fence_host(get_host("db").get_name());
-  CHECK_KNOWN_ISSUE(!launch_vm("db").empty(), "the key covers only samples");
+  const auto recover_with_byte = [&](char byte) {
+    std::fstream(base).seekp((3 << 20) + 50'000).put(byte);
+    std::filesystem::last_write_time(base,
+                                     std::filesystem::last_write_time(base) + 1s * (byte + 1));
+    model_->fence_host(get_host("db").get_name());
+    return launch_vm("db");
+  };
+  EXPECT_EQ(recover_with_byte('\0'), "");
+  EXPECT_THAT(recover_with_byte('x'), HasSubstr("but the VM's data is on content:"));
+}
+
+TEST_F(ImageClaimsTest, HostReadsItsCopyOfATemplateBeforeARecovery) {
+  create_image("overlay", create_image("local/base"));
+  ASSERT_EQ(add_vm("db", format_disk("overlay")), "");
+  const Host& host = *std::ranges::find_if(model_->get_state().get_hosts(), [&](const Host& other) {
+    return other.id != get_vm("db").host;
+  });
+  ImageAgent agent;
+  std::vector<storage_pb::Request> requests;
+  for (const MonotonicTime time : {now_, now_ + 5s}) {
+    requests = agent.take_output(model_->get_state(), host, {}, {}, time).requests;
+  }
+  ASSERT_EQ(requests.size(), 1U);
+  EXPECT_EQ(requests[0].image().image().source(), directory_ / "local/base");
+  EXPECT_TRUE(requests[0].image().may_be_template());
 }
 
 }  // namespace

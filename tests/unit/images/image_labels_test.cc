@@ -115,13 +115,59 @@ TEST_F(ImageLabelsTest, StartsWithoutADiskThatWasRemovedBeforeTheBackup) {
   EXPECT_EQ(restore_and_launch(), "");
 }
 
-TEST_F(ImageLabelsTest, SwitchWaitsForTheLabelsButNotForEver) {
+TEST_F(ImageLabelsTest, RefusesTheOldImageAlthoughNoLabelFollowedTheSwitch) {
   ASSERT_EQ(add_vm("db", format_disk("a")), "");
+  status_.set_is_switching(true);
+  ASSERT_EQ(request_image("db", "b"), "");
+  save_backup();  // It is newer than the label.
   hung_sources_.insert(directory_ / "a");
-  EXPECT_FALSE(switch_disks("db", format_disk("b")));
-  status_.set_devices(format_domain(format_disk("b")));
-  now_ += 2s;
-  EXPECT_TRUE(run_agent("db").has_stored_device_sequence());
+  ASSERT_TRUE(switch_disks("db", format_disk("b")));
+  hung_sources_.clear();
+  status_.Clear();
+  EXPECT_THAT(restore_and_launch(),
+              HasSubstr("may have last written " + (directory_ / "b").string()));
+}
+
+TEST_F(ImageLabelsTest, SwitchDoesNotBeginWithoutItsLabel) {
+  ASSERT_EQ(add_vm("db", format_disk("a")), "");
+  status_.set_is_switching(true);
+  read_only_sources_.insert(directory_ / "a");
+  EXPECT_THAT(request_image("db", "b"), HasSubstr("cannot update the label"));
+  read_only_sources_.clear();
+  hung_sources_.insert(directory_ / "a");
+  now_ += 1h;
+  EXPECT_EQ(request_image("db", "b"), "pending");
+}
+
+TEST_F(ImageLabelsTest, SwitchThatFailsRefusesNoRestore) {
+  start_and_back_up(format_disk("a"));
+  status_.set_is_switching(true);
+  ASSERT_EQ(request_image("db", "b"), "");
+  status_.Clear();
+  run_agent("db");
+  EXPECT_EQ(restore_and_launch(), "");
+}
+
+TEST_F(ImageLabelsTest, ReplacedDiskIsLabeledBeforeTheFirstStartOnItsSuccessor) {
+  ASSERT_EQ(add_vm("db", format_disk("a")), "");
+  model_->execute("disable_vm { vm: 'db' }");
+  model_->settle();
+  model_->execute(fmt::format(
+      R"(apply_vms {{ replace_disks: true vms {{ name: 'db' memory_mib: 1 vcpus: 1 enabled: true libvirt_xml: "{}" }} }})",
+      format_domain(format_disk("b"))));
+  hung_sources_.insert(directory_ / "a");
+  EXPECT_EQ(launch_vm("db"), "no verdict");
+  now_ += 30s;
+  EXPECT_THAT(launch_vm("db"), HasSubstr("qfence disk confirm db"));
+  model_->execute("confirm_disks { vm: 'db' }");
+  EXPECT_EQ(launch_vm("db"), "");
+}
+
+TEST_F(ImageLabelsTest, FirstStartReplacesTheLabelOfAnotherVmOrFails) {
+  ASSERT_EQ(add_vm("db", format_disk("a")), "");
+  remove_vm("db");
+  read_only_sources_.insert(directory_ / "a");
+  EXPECT_THAT(add_vm("web", format_disk("a")), HasSubstr("cannot update the label"));
 }
 
 TEST_F(ImageLabelsTest, FailedWriteInvalidatesTheObsoleteLabel) {
@@ -132,7 +178,9 @@ TEST_F(ImageLabelsTest, FailedWriteInvalidatesTheObsoleteLabel) {
   const rlimit zero_limit{.rlim_cur = 0, .rlim_max = limit.rlim_max};
   const auto handler = std::signal(SIGXFSZ, SIG_IGN);
   ::setrlimit(RLIMIT_FSIZE, &zero_limit);
-  const bool is_acknowledged = switch_disks("db", copy);
+  status_.set_is_switching(true);
+  const bool is_acknowledged = request_image("db", "copy").empty() && switch_disks("db", copy);
+  status_.Clear();
   ::setrlimit(RLIMIT_FSIZE, &limit);
   std::ignore = std::signal(SIGXFSZ, handler);
   EXPECT_TRUE(is_acknowledged);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/guest/image_sources.h"
 #include "images/label_file.h"
 #include "unit/libvirt/image_fixture.h"
 
@@ -86,6 +87,29 @@ TEST_F(ImageResolverTest, LabelIsFoundThroughALinkAndIsEmptyIfDamaged) {
   std::ofstream(directory_ / "a/.qfence/images/db") << "\xff";
   EXPECT_TRUE(resolve_file("link").has_label());
   EXPECT_EQ(resolve_file("link").label().vm(), "");
+}
+
+TEST(ProtocolNameTest, EqualsTheSourceOfTheXmlThatNamesTheSameImage) {
+  for (const auto& [name, source] : std::vector<std::pair<std::string, std::string>>{
+           {"file:///a/./b", "/a/b"},
+           {"host_device:/dev/vg/a", "/dev/vg/a"},
+           {"rbd:pool/base:id=admin", "rbd:pool/base"},
+           {"rbd:pool/base@snapshot", ""},
+           {"nbd://server/base", "nbd:base@server:10809"},
+           {"nbd:server:1:exportname=base", "nbd:base@server:1"},
+           {"nbd+unix:///base?socket=/run/a", "nbd:base@/run/a"},
+           {"iscsi://user%secret@portal:3260/iqn.2000-01.a:b/2", "iscsi:iqn.2000-01.a:b/2"},
+           {"gluster://server/volume/a/b", "gluster:volume/a/b"},
+           {R"(json:{"driver":"raw","file":{"driver":"file","filename":"/a/b"}})", "/a/b"},
+           {R"(json:{"file.driver":"rbd","file.pool":"p","file.image":"i"})", "rbd:p/i"},
+           {R"(json:{"file":{"driver":"iscsi","target":"t","lun":"1"}})", "iscsi:t/1"},
+           {R"(json:{"driver":"nbd","export":"e","server.host":"h","server.port":"1"})",
+            "nbd:e@h:1"},
+           {R"(json:{"file":1,"file.driver":[],"server":3})", ""},
+           {R"(json:{"driver":"nbd","server":3})", "nbd:@:10809"},
+           {"json:{", ""}}) {
+    EXPECT_EQ(identify_protocol_name(name), source) << name;
+  }
 }
 
 }  // namespace

@@ -44,31 +44,11 @@ class StateKnownIssueTest : public ClusterFixture {
   }
 };
 
-TEST_F(StateKnownIssueTest, VmThatNeverRanGetsItsDiskAfterTheRestoreOfABackupOf040) {
+TEST_F(StateKnownIssueTest, VmThatNeverRanGetsItsDiskAfterARestore) {
   execute("apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 enabled: false } }");
-  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
-  backup.clear_last_hosts();
-  backup.clear_opened_exports();
-  backup.clear_disks();
-  CHECK_KNOWN_ISSUE(list_opened_exports(restore_on_same_hosts(backup).value(), "db").empty(),
-                    "each disk in a backup of 0.4.0 counts as used");
-}
-
-TEST_F(StateKnownIssueTest, PendingDiskIsCreatedAfterTheRestoreOfABackupOf050) {
-  const auto make_disk = [](const char* name) {
-    return fmt::format("<disk type='network'><source protocol='nbd' name='{}'/></disk>", name);
-  };
-  start_vm("db", "r1-h1", 1024, make_definition(make_disk("system")));
-  execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
-          make_definition(make_disk("system") + make_disk("data")) + " } }");
-  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
-  const auto count_used_disks = [&] {
-    return list_opened_exports(restore_on_same_hosts(backup).value(), "db").size();
-  };
-  ASSERT_EQ(count_used_disks(), 1U);
-  backup.clear_opened_exports();
-  backup.clear_disks();
-  CHECK_KNOWN_ISSUE(count_used_disks() == 1, "a pending disk in a backup of 0.5.0 counts as used");
+  CHECK_KNOWN_ISSUE(
+      list_opened_exports(restore_on_same_hosts(encode_backup(get_state())).value(), "db").empty(),
+      "each block service disk in a backup counts as used");
 }
 
 TEST_F(StateKnownIssueTest, VmThatNeverRanHasNoPinAfterTheRestoreOfABackupOf050) {
@@ -80,28 +60,6 @@ TEST_F(StateKnownIssueTest, VmThatNeverRanHasNoPinAfterTheRestoreOfABackupOf050)
   CHECK_KNOWN_ISSUE(
       !state.get_data().disk_table.get_disks(state.find_vm("db")->id).images(0).is_local(),
       "in a backup of 0.5.0, a VM that never ran equals one whose last host was removed");
-}
-
-TEST_F(StateKnownIssueTest, UpgradeEndsOneOfTwoWritersOfAnExport) {
-  StateData data = restore_on_same_hosts(encode_backup(get_state())).value().get_data();
-  data.metadata.get_mutable().feature_version = 1;
-  ClusterState state(std::move(data));
-  for (const auto& [name, host] : {std::pair{"db", ""}, {"web", "<host name='127.0.0.1'/>"}}) {
-    cluster_pb::Entry entry;  // As a leader of 0.5.0 appends it.
-    *entry.add_commands() = parse_command(fmt::format(
-        "apply_vms {{ vms {{ name: '{}' memory_mib: 1 vcpus: 1 {} }} }}", name,
-        make_definition(fmt::format("<disk type='network'><driver cache='none'/><source "
-                                    "protocol='nbd' name='data'>{}</source></disk>",
-                                    host))));
-    ASSERT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
-  }
-  ClusterModel cluster(state);
-  cluster.advance_time(60'000);
-  cluster.settle();
-  ASSERT_EQ(cluster.get_state().count_vms(VmState::kRunning), 2U);
-  cluster.execute("raise_feature_version { version: 2 }");
-  CHECK_KNOWN_ISSUE(cluster.get_state().count_vms(VmState::kRunning) == 1,
-                    "two VMs that 0.5.0 started keep writing one export");
 }
 
 TEST_F(StateKnownIssueTest, MoveForLostStorageLeavesAnIncident) {

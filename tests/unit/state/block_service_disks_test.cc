@@ -3,6 +3,7 @@
 #include "core/state/backup.h"
 #include "core/state/guests/guest_status.h"
 #include "unit/state/cluster_fixture.h"
+#include "unit/state/disk_fixture.h"
 #include "unit/state/restored_state.h"
 
 namespace qfence {
@@ -51,13 +52,19 @@ TEST_F(BlockServiceDisksTest, UpgradeRecordsTheDisksOfRunningVms) {
   EXPECT_THAT(list_exports_after_upgrade(), testing::ElementsAre("system"));
 }
 
-TEST_F(BlockServiceDisksTest, RestoreKeepsTheOpenedDisks) {
+TEST_F(BlockServiceDisksTest, RestoreCountsEachDiskAsOpened) {
   start_vm("db", "r1-h1", 1024, make_definition({"system"}));
   execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
           make_definition({"system", "data"}) + " } vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
-  const ClusterState restored = restore_on_same_hosts(encode_backup(get_state())).value();
-  EXPECT_THAT(list_opened_exports(restored, "db"), testing::ElementsAre("system"));
-  EXPECT_THAT(list_opened_exports(restored, "new"), testing::IsEmpty());
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  data.disk_table = {};
+  for (const ClusterState& state : {get_state(), ClusterState(data)}) {
+    const ClusterState restored = restore_on_same_hosts(encode_backup(state)).value();
+    EXPECT_THAT(list_opened_exports(restored, "db"),
+                testing::UnorderedElementsAre("system", "data"));
+    EXPECT_THAT(list_opened_exports(restored, "new"), testing::ElementsAre("new"));
+  }
 }
 
 TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsTheDisksOfStartedVmsAsOpened) {
@@ -85,16 +92,17 @@ TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsEachDiskOfADisabledV
               testing::UnorderedElementsAre("system", "data"));
 }
 
-TEST_F(BlockServiceDisksTest, BackupDuringAnUpgradeCountsNoPendingDisk) {
-  start_vm("db", "r1-h1", 1024, make_definition({"system"}));
-  execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
-          make_definition({"system", "data"}) + " } vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
+TEST_F(BlockServiceDisksTest, EachDiskOfAVmThatLastRanUnder050CountsAsOpened) {
+  start_vm("db", "r1-h1", 1024, make_definition({"system", "data"}));
+  disable_db();
+  settle();
   StateData data = get_state().get_data();
-  data.metadata.get_mutable().feature_version = 1;
+  data.metadata.get_mutable().feature_version = 2;
   data.disk_table = {};
-  const ClusterState restored = restore_on_same_hosts(encode_backup(ClusterState(data))).value();
-  EXPECT_THAT(list_opened_exports(restored, "db"), testing::ElementsAre("system"));
-  EXPECT_THAT(list_opened_exports(restored, "new"), testing::IsEmpty());
+  ClusterState state(std::move(data));
+  ASSERT_TRUE(
+      state.apply_speculatively(parse_command("raise_feature_version { version: 3 }"), 0).status);
+  EXPECT_THAT(list_opened_exports(state, "db"), testing::UnorderedElementsAre("system", "data"));
 }
 
 TEST_F(BlockServiceDisksTest, SoleDiskOfAVmThatHasRunCountsAsOpenedAfterAnUpgrade) {
@@ -170,6 +178,39 @@ TEST_F(BlockServiceDisksTest, StoredVmsThatShareAnExportHaveAProblem) {
   const Vm* vm = upgraded.value().find_vm("web");
   EXPECT_THAT(list_vms_with_problem(*upgraded), testing::ElementsAre(vm));
   EXPECT_THAT(list_conflicting_exports(*upgraded, *vm), testing::ElementsAre("data"));
+}
+
+TEST_F(BlockServiceDisksTest, UpgradeEndsOneOfTwoWritersOfAnExport) {
+  StateData data = restore_on_same_hosts(encode_backup(get_state())).value().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  ClusterState state(std::move(data));
+  for (const auto& [name, host] : {std::pair{"db", ""}, {"web", "<host name='127.0.0.1'/>"}}) {
+    cluster_pb::Entry entry;  // As a leader of 0.5.0 appends it.
+    *entry.add_commands() = parse_command(
+        fmt::format("apply_vms {{ vms {{ name: '{}' memory_mib: 1 vcpus: 1 {} }} }}", name,
+                    wrap_disks(fmt::format("<disk type='network'><driver cache='none'/><source "
+                                           "protocol='nbd' name='data'>{}</source></disk>",
+                                           host))));
+    ASSERT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
+  }
+  ClusterModel cluster(state);
+  cluster.advance_time(60'000);
+  cluster.settle();
+  cluster.execute("raise_feature_version { version: 3 }");
+  const auto claim_export = [&](const std::string& name, const std::string& key) {
+    const Vm& vm = cluster.get_vm(name);
+    cluster.execute(make_claim_command(
+        vm,
+        fmt::format("is_open: true images {{ source: '{}' storage_key: '{}' }}",
+                    cluster.get_state().get_data().disk_table.get_disks(vm.id).disks(0).top_image(),
+                    key)));
+  };
+  claim_export("db", "nbd:data");
+  claim_export("web", "nbd:data@127.0.0.1:10809");  // That server is no shard.
+  ASSERT_EQ(cluster.get_state().count_vms(VmState::kRunning), 2U);
+  claim_export("web", "nbd:data");
+  EXPECT_EQ(cluster.get_vm("db").state, VmState::kRunning);
+  EXPECT_EQ(cluster.get_vm("web").state, VmState::kStopping);
 }
 
 }  // namespace

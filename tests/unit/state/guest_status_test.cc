@@ -83,7 +83,7 @@ TEST_F(GuestStatusTest, ConditionEndsWithItsInstance) {
 
 TEST_F(GuestStatusTest, GuestThatEscapedIsNotRestarted) {
   start_guest("a", "<domain/>");
-  execute(make_report("a", "has_escaped: true"));
+  execute(make_report("a", "has_unmanaged_migration: true"));
   report_instance("r1-h1", "a", InstancePhase::kStopped, StopCause::kCrashed);
   settle();
   EXPECT_EQ(get_vm("a").state, VmState::kStopped);

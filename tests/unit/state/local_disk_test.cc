@@ -391,6 +391,23 @@ TEST_F(UnprobedDirectoryTest, BackupOfAnEarlierReleaseBootsNoOtherCopy) {
   EXPECT_TRUE(recovers_with_offer(shared_cluster, "shared directory /images"));
 }
 
+TEST_F(UnprobedDirectoryTest, LastHostInABackupOf050PinsNoDiskThatAFailedStartMayHaveLacked) {
+  for (const char* source : {"type='volume'><source pool='local' volume='web'",
+                             "type='file'><source file='/web/a' startupPolicy='optional'"}) {
+    cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+    backup.clear_local_disks();
+    backup.clear_host_ids();
+    backup.clear_disks();
+    backup.mutable_vms(0)->set_libvirt_xml(
+        fmt::format("<domain><devices><disk {}/></disk></devices></domain>", source));
+    ASSERT_NE(backup.last_hosts(0), "");
+    const ClusterState state = restore_on_same_hosts(backup).value();
+    for (const Host& host : state.get_hosts()) {
+      EXPECT_TRUE(may_boot_other_copy(state, *state.find_vm("db"), host)) << source;
+    }
+  }
+}
+
 // web runs on r2-h1, with a block device that every host has.
 class BlockDeviceTest : public UnprobedDirectoryTest {
  protected:

@@ -67,7 +67,7 @@ const std::vector<std::string>& get_alternatives(const std::string& symbol) {
        {"images { source: '$PATH' storage_key: 'key$N$N' is_stable_key: $BOOL role: $ROLE }"}},
       {"GUESTREPORT",
        {"devices: $DOMAIN", "devices: $DOMAIN", "condition { problem: '$TEXT' }",
-        "condition { release: 'defined' }", "has_escaped: true"}}};
+        "condition { release: 'defined' }", "has_unmanaged_migration: true"}}};
   return grammar.at(symbol);
 }
 

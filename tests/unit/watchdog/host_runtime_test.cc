@@ -144,5 +144,11 @@ TEST_F(HostRuntimeTest, ServerOfAnotherProtocolIsNotStorage) {
   EXPECT_FALSE(probe.run_round());
 }
 
+TEST(HostChecksTest, AioLimitMustHoldTheClustersVmsOrAFullHost) {
+  EXPECT_TRUE(check_aio_limit(65'536, 64).has_passed);
+  EXPECT_FALSE(check_aio_limit(65'536, 65).has_passed);
+  EXPECT_TRUE(check_aio_limit(1'048'576, 100'000).has_passed);
+}
+
 }  // namespace
 }  // namespace qfence

@@ -151,6 +151,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ConfirmDisks& c
       if (image.role() <= Image::BACKING) {
         sources.insert(image.source());
         image.set_overrides_label(true);
+        image.clear_inspected();
         image.clear_is_local();
         image.clear_local_host();
         image.clear_boot_id();

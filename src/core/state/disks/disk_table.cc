@@ -17,7 +17,8 @@ constexpr std::uint64_t kBitsPerWord = 64;
 // separates the kinds: 's' is a source, 'k' a storage key, 'a' an alias key, 'c' a container key.
 // The index also has 'n' for the name of a released VM.
 std::vector<std::string> list_keys(const Image& image, bool is_lookup) {
-  const cluster_pb::ResolvedImage& resolved = image.resolved();
+  const cluster_pb::ResolvedImage& resolved =
+      image.has_resolved() ? image.resolved() : image.inspected();
   std::vector keys{"s" + image.source()};
   if (!resolved.storage_key().empty()) {
     keys.push_back("k" + resolved.storage_key());

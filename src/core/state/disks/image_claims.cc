@@ -1,9 +1,12 @@
 #include "core/state/disks/image_claims.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/text.h"
 #include "core/state/disks/disk_records.h"
+#include "core/state/guests/block_service_disks.h"
+#include "core/state/vm_lifecycle.h"
 
 namespace qfence {
 namespace {
@@ -25,6 +28,11 @@ bool is_writable_claim(const ResolvedImage& resolved) {
   return resolved.role() == ResolvedImage::TOP || resolved.role() == ResolvedImage::AUXILIARY;
 }
 
+// With shareBacking, a <transient> disk shares its image only with other readers.
+bool tolerates_shared_writer(const Image& image) {
+  return image.is_shareable() && image.role() != Image::TRANSIENT;
+}
+
 bool has_same_key(const Image& image, const ResolvedImage& resolved) {
   return image.has_resolved() && image.resolved().storage_key() == resolved.storage_key();
 }
@@ -41,7 +49,7 @@ bool may_be_renamed(const Image& image, const Image& other) {
 
 // A definition that no instance has opened may never start, so it protects no backing image.
 bool has_read(const ClusterState& state, const DiskTable::User& user) {
-  return user.image->has_resolved() ||
+  return user.image->has_resolved() || user.image->has_inspected() ||
          std::ranges::any_of(state.get_data().disk_table.get_disks(user.vm).images(),
                              &Image::was_written);
 }
@@ -60,16 +68,20 @@ std::string describe_user(const ClusterState& state, const Image& image,
              : fmt::format("VM {}, as {}", name, sanitize_text(user.image->source()));
 }
 
-// With needs_instance, only a VM that may have the image open counts.
+// With needs_instance, only a VM that may have the image open counts, or one whose data an
+// inspection has found there.
 Status check_other_writers(const ClusterState& state, VmId vm, const Image& image,
                            bool needs_instance) {
   for (const Use use : {Use::kExclusive, Use::kShared}) {
-    if (use == Use::kShared && image.is_shareable()) {
+    if (use == Use::kShared && tolerates_shared_writer(image)) {
       continue;
     }
     if (const DiskTable::User user = state.get_data().disk_table.find_other_user(
             vm, image, use,
-            [&](const auto& other) { return !needs_instance || may_have_open(state, other); });
+            [&](const auto& other) {
+              return !needs_instance || may_have_open(state, other) ||
+                     (other.image->has_inspected() && is_written(image) && !image.was_written());
+            });
         user.image != nullptr) {
       return make_error(ErrorCode::kConflict, "disk {} is also writable by {}",
                         sanitize_text(image.source()), describe_user(state, image, user));
@@ -81,13 +93,31 @@ Status check_other_writers(const ClusterState& state, VmId vm, const Image& imag
 Status check_other_readers(const ClusterState& state, VmId vm, const Image& image) {
   const DiskTable::User user =
       state.get_data().disk_table.find_other_user(vm, image, Use::kRead, [&](const auto& other) {
-        return has_read(state, other) && !(image.is_shareable() && other.image->is_shareable());
+        return has_read(state, other) &&
+               !(image.is_shareable() && tolerates_shared_writer(*other.image));
       });
   return user.image == nullptr
              ? Status()
              : make_error(ErrorCode::kConflict,
                           "disk {} is a backing image of {}, whose disk a write would corrupt",
                           sanitize_text(image.source()), describe_user(state, image, user));
+}
+
+// Returns the record of `resolved`, which becomes a discovered one if only a header names it.
+Image& ensure_named_image(VmDisks& disks, const ResolvedImage& resolved) {
+  Image& image = ensure_image(disks, resolved.source());
+  if (image.role() <= Image::BACKING && !image.is_discovered()) {
+    return image;
+  }
+  if (!resolved.parent_source().empty()) {
+    image.set_role(is_writable_claim(resolved) ? Image::AUXILIARY : Image::BACKING);
+    image.set_is_discovered(true);
+    image.set_parent_image(resolved.parent_source());
+  } else if (image.role() == Image::FORMER) {
+    image.set_role(Image::UNNAMED);
+  }
+  image.set_is_shareable(resolved.is_shareable());
+  return image;
 }
 
 // The records of one VM, while the images of a claim are applied to them.
@@ -120,18 +150,7 @@ class ClaimEvaluation {
 
  private:
   void record_image(const ResolvedImage& resolved) {
-    Image& image = ensure_image(disks_, resolved.source());
-    const bool is_named = image.role() <= Image::BACKING && !image.is_discovered();
-    if (!is_named && !resolved.parent_source().empty()) {
-      image.set_role(is_writable_claim(resolved) ? Image::AUXILIARY : Image::BACKING);
-      image.set_is_discovered(true);
-      image.set_parent_image(resolved.parent_source());
-    } else if (image.role() == Image::FORMER) {
-      image.set_role(Image::UNNAMED);
-    }
-    if (!is_named) {
-      image.set_is_shareable(resolved.is_shareable());
-    }
+    Image& image = ensure_named_image(disks_, resolved);
     if (image.role() == Image::UNNAMED && !is_writable_claim(resolved)) {
       image.set_role(Image::BACKING);  // Of a disk that is about to be attached.
     }
@@ -141,6 +160,7 @@ class ClaimEvaluation {
       image.set_was_written(image.was_written() || image.role() == Image::BACKING);
     }
     *image.mutable_resolved() = resolved;
+    image.clear_inspected();
     record_location(image, resolved);
   }
 
@@ -261,7 +281,46 @@ std::string encode_exclusive_fields(VmDisks disks) {
   return disks.SerializeAsString();
 }
 
+// An inspection must not take an image from a VM that already writes it, or refuse its recovery.
+bool has_established_writer(const ClusterState& state, VmId vm, const Image& image) {
+  const auto is_established = [&](const DiskTable::User& user) {
+    const Vm* writer = state.find_vm(user.vm);
+    return writer != nullptr && ((is_written(image) && user.image->was_written()) ||
+                                 (writer->is_active() && !begins_to_write(state, *writer)));
+  };
+  return std::ranges::any_of(std::array{Use::kExclusive, Use::kShared}, [&](Use use) {
+    return state.get_data().disk_table.find_other_user(vm, image, use, is_established).image !=
+           nullptr;
+  });
+}
+
+// It replaces no key, so hosts that see different storage do not undo each other's inspections.
+ClaimOutcome evaluate_inspection(const ClusterState& state, const ClaimImages& claim) {
+  ClaimOutcome outcome{state.get_data().disk_table.get_disks(VmId(claim.vm()))};
+  for (const ResolvedImage& resolved : claim.images()) {
+    const Image* stored = find_image(outcome.disks, resolved.source());
+    const Image* named = resolved.parent_source().empty()
+                             ? stored
+                             : find_image(outcome.disks, resolved.parent_source());
+    if (named == nullptr || named->role() > Image::BACKING || named->has_resolved() ||
+        resolved.source().empty() || outcome.disks.images_size() >= kMaxImageCount ||
+        (stored != nullptr && (stored->has_resolved() || stored->has_inspected()))) {
+      continue;
+    }
+    VmDisks disks = outcome.disks;
+    Image& image = ensure_named_image(disks, resolved);
+    *image.mutable_inspected() = resolved;
+    if (!has_established_writer(state, VmId(claim.vm()), image)) {
+      outcome = {std::move(disks), ClaimNeed::kCommit};
+    }
+  }
+  return outcome;
+}
+
 Result<ClaimOutcome> evaluate_claim(const ClusterState& state, const ClaimImages& claim) {
+  if (claim.is_inspection()) {
+    return evaluate_inspection(state, claim);
+  }
   const Vm* vm = state.find_vm(VmId(claim.vm()));
   const HostId host(claim.host());
   const std::optional<DesiredInstance> instance =
@@ -295,6 +354,19 @@ Result<ClaimOutcome> evaluate_claim(const ClusterState& state, const ClaimImages
   return outcome;
 }
 
+// Only a host knows that the server which a disk names is a shard. Release 0.5.0 could give such an
+// export to two VMs.
+bool writes_foreign_export(const ClusterState& state, const ClaimImages& claim) {
+  return std::ranges::any_of(claim.images(), [&](const ResolvedImage& resolved) {
+    Image image;
+    image.set_source(resolved.storage_key());
+    image.set_is_shareable(resolved.is_shareable());
+    return is_writable_claim(resolved) && image.source() != resolved.source() &&
+           !get_shard_export(image.source()).empty() &&
+           !check_other_writers(state, VmId(claim.vm()), image, true);
+  });
+}
+
 void store_disks(Transaction& transaction, VmDisks disks) {
   transaction.get_result().changed_vms.emplace_back(disks.vm());
   transaction.get_data().disk_table.insert_record(std::move(disks));
@@ -308,6 +380,23 @@ bool is_on_local_machine(const ClusterState& state, const Image& image, const Ho
   std::string boot_id = owner != nullptr ? get_boot_id(*owner) : "";
   boot_id = boot_id.empty() ? image.boot_id() : boot_id;
   return owner == &host || (!boot_id.empty() && boot_id == get_boot_id(host));
+}
+
+bool has_unwritten_top_image(const VmDisks& disks) {
+  return std::ranges::any_of(disks.images(), [](const Image& image) {
+    return image.role() == Image::TOP && !image.is_pending() && !image.was_written();
+  });
+}
+
+bool begins_to_write(const ClusterState& state, const Vm& vm) {
+  const auto last_run = std::ranges::find(vm.history.rbegin(), vm.history.rend(), VmState::kRunning,
+                                          &VmTransition::state);
+  const auto is_operator_start = [](const auto& record) {
+    return record.cause == VmCause::kAdded || record.cause == VmCause::kEnabled;
+  };
+  return vm.state != VmState::kRunning && vm.state != VmState::kMigrating &&
+         (is_operator_start(vm) || std::any_of(vm.history.rbegin(), last_run, is_operator_start) ||
+          has_unwritten_top_image(state.get_data().disk_table.get_disks(vm.id)));
 }
 
 Status check_new_writer(const ClusterState& state, VmId vm, const Image& image) {
@@ -349,6 +438,15 @@ Status apply_command(Transaction& transaction, const ClaimImages& command) {
   return evaluate_claim(transaction.get_state(), command).map([&](ClaimOutcome outcome) {
     if (outcome.need != ClaimNeed::kNone) {
       store_disks(transaction, std::move(outcome.disks));
+    }
+    const ClusterState& state = transaction.get_state();
+    if (const VmId id(command.vm());
+        outcome.need != ClaimNeed::kNone && command.is_open() && !command.is_inspection() &&
+        state.find_vm(id)->state == VmState::kRunning && writes_foreign_export(state, command)) {
+      transaction.update_vm(id, [](Vm& vm) {
+        set_cause(vm, VmCause::kRestarted, "another VM writes its block service disk");
+        reassign_vm(vm, HostId());
+      });
     }
   });
 }

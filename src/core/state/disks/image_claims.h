@@ -17,6 +17,12 @@ enum class ClaimNeed : std::uint8_t {
 Result<ClaimNeed> check_image_claim(const ClusterState& state,
                                     const cluster_pb::ClaimImages& claim);
 
+// Whether the VM's current start is its first with one of its top images.
+bool has_unwritten_top_image(const cluster_pb::VmDisks& disks);
+// Whether the VM's start must wait for an inspection of the VMs whose images have no keys. A
+// recovery or a move does not: its VM has been the writer of its images all along.
+bool begins_to_write(const ClusterState& state, const Vm& vm);
+
 // Fails if another VM writes `image`, or has read it as a backing image.
 Status check_new_writer(const ClusterState& state, VmId vm, const cluster_pb::Image& image);
 // Fails if `image`, as a top image of `disks`, would lack writes that went to its successor.

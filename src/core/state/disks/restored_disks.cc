@@ -31,6 +31,7 @@ VmDisks restore_record(const ClusterState& state, const cluster_pb::Backup& back
     sources.insert(image.source());
     image.clear_confirmed_generation();
     image.clear_overrides_label();
+    image.clear_inspected();
     image.set_local_host(find_restored_host(state, backup, image.local_host()).get_value());
   }
   release_images(disks, sources);
@@ -68,6 +69,10 @@ Status restore_disks(const cluster_pb::Backup& backup, Transaction& transaction)
       VmDisks disks = restore_record(state, backup, *record->second);
       disks.set_vm(vm.id.get_value());
       bind_definitions(data.definition_index.get_definitions(vm.id), disks);
+      for (Image& image : *disks.mutable_images()) {
+        image.set_was_written(image.was_written() || (image.role() == Image::TOP &&
+                                                      !get_shard_export(image.source()).empty()));
+      }
       data.disk_table.insert_record(std::move(disks));
     } else if (!vm.spec->libvirt_xml().empty()) {
       data.disk_table.insert_record(derive_disks(state, vm, true));

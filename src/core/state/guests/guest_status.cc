@@ -230,7 +230,7 @@ bool is_guest_report_needed(const ClusterState& state, const cluster_pb::ReportG
     return false;
   }
   const std::string& xml = vm->spec->libvirt_xml();
-  return (report.has_escaped() && vm->is_enabled) ||
+  return (report.has_unmanaged_migration() && vm->is_enabled) ||
          (report.has_snapshot_metadata() &&
           report.snapshot_metadata() != get_snapshot_metadata(*vm)) ||
          (!report.devices().empty() &&
@@ -285,7 +285,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& co
     if (command.has_device_report_count()) {
       status.set_device_report_count(command.device_report_count() + 1);
     }
-    if (command.has_escaped()) {
+    if (command.has_unmanaged_migration()) {
       disable_vm(changed, VmCause::kDisabled);
       set_cause(changed, VmCause::kDisabled,
                 "it left its host in a migration that qfence did not order; destroy that domain, "

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "core/state/rules/rule_set.h"
+#include "core/state/vm.h"
+#include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
 
@@ -25,8 +27,29 @@ bool may_be_inactive(const cluster_pb::Backup& backup, const cluster_pb::VmSpec&
   return backup.host_ids().empty() && !spec.ha();
 }
 
+std::vector<std::string> deactivate_unrecorded_vms(cluster_pb::Backup& backup) {
+  std::vector<std::string> names;
+  for (const cluster_pb::VmSpec& spec : backup.vms()) {
+    if (backup.host_ids().empty() && spec.ha() && (!spec.has_enabled() || spec.enabled())) {
+      cluster_pb::Backup::InactiveVm& record = *backup.add_inactive_vms();
+      record.set_name(names.emplace_back(spec.name()));
+      record.set_cause(static_cast<std::uint32_t>(VmCause::kHostFenced));
+    }
+  }
+  return names;
+}
+
 std::string infer_last_host(const cluster_pb::Backup& backup, int vm_index) {
-  if (vm_index < backup.last_hosts_size() && !backup.last_hosts(vm_index).empty()) {
+  // Release 0.5.0 tried to start these VMs on any host, and recorded that one even if it failed.
+  const bool may_have_tried_other_host =
+      !parse_xml(backup.vms(vm_index).libvirt_xml())
+           .select_node(
+               "/domain/devices/disk[not(readonly) and not(@device='cdrom')]"
+               "/source[@volume or @startupPolicy='optional']")
+           .node()
+           .empty();
+  if (vm_index < backup.last_hosts_size() && !backup.last_hosts(vm_index).empty() &&
+      !may_have_tried_other_host) {
     return backup.last_hosts(vm_index);
   }
   std::vector<const cluster_pb::HostSpec*> hosts;

@@ -3,6 +3,7 @@
 // What a restore assumes where a backup of an earlier release lacks a record.
 
 #include <string>
+#include <vector>
 
 #include "core/state/cluster.pb.h"
 
@@ -15,8 +16,12 @@ void restore_enabled_flags(cluster_pb::Backup& backup);
 // the loss of the cluster has ended the instances of the others.
 bool may_be_inactive(const cluster_pb::Backup& backup, const cluster_pb::VmSpec& spec);
 
-// The last host that the backup records, which 0.4.0 never does, or else the only one that the VM's
-// rules permitted. Empty if there is neither.
+// Each of their other enabled VMs may have been in the error state, or unadopted. Records those as
+// stopped, and returns their names.
+std::vector<std::string> deactivate_unrecorded_vms(cluster_pb::Backup& backup);
+
+// The host on which the VM last ran, if the backup shows it, which one of 0.4.0 never does.
+// Otherwise the only one that the VM's rules permitted. Empty if there is neither.
 std::string infer_last_host(const cluster_pb::Backup& backup, int vm_index);
 
 }  // namespace qfence

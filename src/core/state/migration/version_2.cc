@@ -27,13 +27,6 @@ HostId find_last_running_host(const Vm& vm) {
   return has_ended_start ? HostId() : get_latest_host(vm);
 }
 
-// Failed starts can displace every earlier transition from the history, and a restore keeps none.
-bool may_have_run(const Vm& vm) {
-  return vm.history.size() == kVmHistoryCapacity ||
-         (vm.previous_host.is_set() && !vm.epoch.is_set()) ||
-         std::ranges::count(vm.history, VmState::kRunning, &VmTransition::state) != 0;
-}
-
 bool has_instance_run(const Vm& vm) {
   return vm.state == VmState::kRunning || vm.state == VmState::kMigrating ||
          (vm.host.is_set() && std::ranges::any_of(vm.history, [&](const VmTransition& transition) {
@@ -42,6 +35,13 @@ bool has_instance_run(const Vm& vm) {
 }
 
 }  // namespace
+
+// Failed starts can displace every earlier transition from the history, and a restore keeps none.
+bool may_have_run(const Vm& vm) {
+  return vm.history.size() == kVmHistoryCapacity ||
+         (vm.previous_host.is_set() && !vm.epoch.is_set()) ||
+         std::ranges::count(vm.history, VmState::kRunning, &VmTransition::state) != 0;
+}
 
 cluster_pb::LocalDisk infer_local_disk_pin(const ClusterState& state, const Vm& vm) {
   // A directory that is reported as local keeps each start on its machine, also without a pin.

@@ -7,6 +7,8 @@
 
 namespace qfence {
 
+bool may_have_run(const Vm& vm);
+
 // The pin of a VM that has had a host.
 cluster_pb::LocalDisk infer_local_disk_pin(const ClusterState& state, const Vm& vm);
 // Sets Vm::opened_exports of every VM.

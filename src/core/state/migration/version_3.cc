@@ -6,6 +6,7 @@
 #include "core/state/disks/local_storage.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/migration/local_disk_pins.h"
+#include "core/state/migration/version_2.h"
 
 namespace qfence {
 
@@ -14,12 +15,15 @@ cluster_pb::VmDisks derive_disks(const ClusterState& state, const Vm& vm, bool h
   disks.set_vm(vm.id.get_value());
   disks.set_vm_name(vm.get_name());
   bind_definitions(state.get_data().definition_index.get_definitions(vm.id), disks);
+  // Release 0.6.0 recorded no export for a VM with several that last ran under 0.5.0.
+  const bool may_have_all_exports =
+      vm.state == VmState::kRunning || (vm.opened_exports->empty() && may_have_run(vm));
   for (cluster_pb::Image& image : *disks.mutable_images()) {
     const std::string name = get_shard_export(image.source());
     const bool is_top = image.role() == cluster_pb::Image::TOP && !image.is_pending();
     image.set_was_written(name.empty() ? has_run && is_top
                                        : std::ranges::count(*vm.opened_exports, name) != 0 ||
-                                             (is_top && vm.state == VmState::kRunning));
+                                             (is_top && may_have_all_exports));
   }
   if (const std::optional<cluster_pb::LocalDisk> pin = find_local_disk(state, vm)) {
     for (cluster_pb::Image& image : *disks.mutable_images()) {

@@ -213,7 +213,7 @@ OfferQueries collect_offer_queries(const ClusterState& state) {
 
 std::set<HostId> collect_unreachable_targets(const ClusterState& state, const Host& source) {
   std::set<HostId> ids;
-  const std::string kind = fmt::format("{}{}", kLackedOfferPrefix, offer_kind::kMigrationUri);
+  const std::string kind = fmt::format("{}{}", kMissingOfferPrefix, offer_kind::kMigrationUri);
   if (!find_offer_name(*source.offers, kind).empty()) {
     for (const Host& host : state.get_hosts()) {
       if (has_offer_entry(*source.offers, kind + " ",
@@ -226,7 +226,7 @@ std::set<HostId> collect_unreachable_targets(const ClusterState& state, const Ho
 }
 
 std::vector<std::string> list_migration_blockers(const ClusterState& state) {
-  const std::string prefix = fmt::format("{}{} ", kLackedOfferPrefix, offer_kind::kMigrationUri);
+  const std::string prefix = fmt::format("{}{} ", kMissingOfferPrefix, offer_kind::kMigrationUri);
   std::map<std::string, std::vector<std::string>> sources_by_uri;
   for (const Host& host : state.get_hosts()) {
     for (auto offer = std::ranges::lower_bound(*host.offers, prefix);

@@ -17,9 +17,9 @@ bool OfferFilter::may_be_missing(const std::string& offer) {
   if (!missing_offers_) {
     missing_offers_.emplace();
     for (const Host& host : state_.get_hosts()) {
-      for (auto entry = std::ranges::lower_bound(*host.offers, kLackedOfferPrefix);
-           entry != host.offers->end() && entry->starts_with(kLackedOfferPrefix); ++entry) {
-        missing_offers_->insert(std::string_view(*entry).substr(kLackedOfferPrefix.size()));
+      for (auto entry = std::ranges::lower_bound(*host.offers, kMissingOfferPrefix);
+           entry != host.offers->end() && entry->starts_with(kMissingOfferPrefix); ++entry) {
+        missing_offers_->insert(std::string_view(*entry).substr(kMissingOfferPrefix.size()));
       }
     }
   }
