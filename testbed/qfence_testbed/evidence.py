@@ -25,6 +25,11 @@ def write_evidence(directory: Path, inventory: Table) -> None:
     _write_leases(directory / "leases.csv", directory.glob("work/*-leases.csv"))
     records = [record for record in read_records(directory / "work/records.csv")
                if record.time_ns <= inventory["end_ns"]]
+    if inventory.get("has_block_jobs"):
+        first_records: dict[tuple[int, int], Record] = {}
+        for record in records:
+            first_records.setdefault((record.instance, record.sequence), record)
+        records = list(first_records.values())
     _write_rows(directory / "writes.csv", records, Evidence(directory).placements)
 
 

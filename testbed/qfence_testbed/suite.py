@@ -21,7 +21,7 @@ SUITES = {
         "iscsi cluster-stall early-power-loss --stall-s 50", "ceph restarts early-power-loss",
         "nfs early-power-loss", "ceph negative-control")],
     "full": [
-        "nfs uefi-guest", "nfs virsh --nfs-lease-s 45",
+        "nfs uefi-guest", "nfs virsh --nfs-lease-s 45", "nfs interrupted-jobs",
         "ceph minority-silences slot-wins total-silence early-isolation early-power-loss",
         "nfs minority-silences slot-wins total-silence early-isolation --stall-s 9",
         "nfs nfs-late-fence nfs-late-writers", "nfs nfs-full-export nfs-recovered-locks",

@@ -36,6 +36,7 @@ class Testbed:
         self.resettable_hosts: set[str] = set()
         # One entry for each fault that left a revoked host with unsent NFS writes.
         self.nfs_reset_hosts: list[str] = []
+        self.has_block_jobs = False  # They write the guests' earlier records again.
         self.failures: list[str] = []
         self._unavailable_hosts: set[str] = set()
         self._event_count = 0

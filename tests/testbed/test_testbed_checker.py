@@ -21,7 +21,7 @@ def make_writes(instance, begin_s, end_s, first_sequence, error_count=0):
 
 
 def check_writes(directory, writes, restartable_instances=(OLD,), host_events=(),
-                 nfs_reset_hosts=(), leases=()):
+                 nfs_reset_hosts=(), leases=(), has_block_jobs=False):
     """h1 loses the majority at 10 s, h2 starts the VM at 56 s, and the run ends at 200 s.
     `leases` are h1's times of arrival, times of logging and deadlines; its clock is 500 s ahead."""
     (directory / "work").mkdir()
@@ -44,7 +44,8 @@ def check_writes(directory, writes, restartable_instances=(OLD,), host_events=()
         "lease_ms": 45000, "start_ns": 5 * NS_PER_S, "end_ns": 200 * NS_PER_S,
         "vms": [{"name": "vm1", "boot_ms": 0}], "scenario_failures": [],
         "restartable_instances": restartable_instances, "resettable_hosts": [],
-        "nfs_reset_hosts": nfs_reset_hosts, "options": {"nfs_lease_s": 90}})
+        "has_block_jobs": has_block_jobs, "nfs_reset_hosts": nfs_reset_hosts,
+        "options": {"nfs_lease_s": 90}})
     return check_run(directory)
 
 
@@ -61,6 +62,15 @@ def test_recovery_passes_and_is_timed_from_its_fault(tmp_path):
     assert summary["passed"]
     (row,) = summary["interruptions"]
     assert (row["new_host"], row["start_issued_s"], row["next_write_s"]) == ("h2", 46, 60)
+
+
+@pytest.mark.parametrize("has_block_jobs, first_sequence, expected_checks", [
+    (False, 40, {"no_lost_write"}), (True, 40, set()), (True, 39, {"no_lost_write"})])
+def test_copy_of_a_record_is_no_lost_write_only_in_a_run_with_block_jobs(
+        tmp_path, has_block_jobs, first_sequence, expected_checks):
+    writes = BEFORE + [(5.5, OLD, 2, 0)] + make_writes(NEW, 70, 200, first_sequence)
+    summary = check_writes(tmp_path, writes, has_block_jobs=has_block_jobs)
+    assert get_violated_checks(summary) == expected_checks
 
 
 @pytest.mark.parametrize("writes, expected_checks", [

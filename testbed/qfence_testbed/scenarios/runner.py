@@ -89,6 +89,7 @@ def run_scenarios(testbed: Testbed, names: list[str]) -> bool:
                 for name in testbed.vm_names],
         "options": dataclasses.asdict(testbed.options), "scenario_failures": testbed.failures,
         "restartable_instances": testbed.restartable_instances,
+        "has_block_jobs": testbed.has_block_jobs,
         "nfs_reset_hosts": testbed.nfs_reset_hosts,
         "resettable_hosts": sorted(testbed.resettable_hosts)})
     summary = check_run(testbed.output_directory, SCENARIOS[names[0]].run_type)

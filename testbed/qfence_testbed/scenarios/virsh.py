@@ -25,7 +25,6 @@ def _use_virsh(testbed: Testbed) -> None:
     testbed.run_qfence("import", "libvirt", "--wait")
     testbed.run_qfence("vm", "set", "vm1", "--max-restart", 0, "--max-relocate", 0)
 
-    # A commit of vda would write its records again, which the checker takes for a lost write.
     host.run_script("""
         mkdir -m 777 /srv/vms/backup
         truncate -s 1M /srv/vms/backup/extra
@@ -42,3 +41,34 @@ def _use_virsh(testbed: Testbed) -> None:
         testbed.cut_power([host])
     if "/srv/vms/vm1.snap" not in testbed.run_qfence("vm", "export"):
         raise LabError("vm1 has restarted without its overlay")
+
+
+@define_scenario("interrupted-jobs", vm_count=4, storage="nfs")
+def _interrupt_jobs(testbed: Testbed) -> None:
+    """a power loss during a copy and a commit, and just after a pivot and a hot-plug"""
+    host = testbed.choose_host()
+    for name, vm in testbed.get_vms().items():
+        if vm["host"] != host.name:
+            testbed.migrate_vm(name, host)
+    testbed.has_block_jobs = True
+    host.run_script("""
+        truncate -s 1M /srv/vms/extra
+        for name in vm2 vm3 vm4; do
+          virsh snapshot-create-as $name --disk-only --no-metadata \\
+              --diskspec vda,file=/srv/vms/$name.snap
+        done""")
+    testbed.wait_for_writes()
+    host.run_script("""
+        virsh blockcopy vm1 vda /srv/vms/vm1.copy --wait
+        virsh blockcommit vm2 vda --active --wait
+        virsh blockcommit vm3 vda --active --wait""")
+    testbed.wait_for_writes()
+    with testbed.expect_failover(host):
+        host.run_script("""
+            virsh attach-disk vm4 /srv/vms/extra vdb --cache none --io native
+            virsh blockjob vm3 vda --pivot""")
+        testbed.cut_power([host])
+    top_images = {line.split()[3] for line in testbed.run_qfence("disk", "list").splitlines()
+                  if line.split()[2] == "top"}
+    if top_images != {f"/srv/vms/{name}" for name in "vm1 vm2.snap vm3 vm4.snap extra".split()}:
+        raise LabError(f"the VMs have restarted on {sorted(top_images)}")
