@@ -8,6 +8,8 @@ from pathlib import Path
 
 from .report import print_distribution
 
+TAIL_COUNT = 10
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -30,6 +32,13 @@ def main() -> None:
                        options.fault_time)
     for priority, times in sorted(ready_times.items(), reverse=True):
         print_distribution(f"ready, priority {priority}", times, options.fault_time)
+    print("the last guests of the top priority: host, first write, ready")
+    top_writers = [writer for writer in restarts
+                   if priorities[writer["vm"]] == max(ready_times, default=None)]
+    for writer in sorted(top_writers, key=lambda row: -row["ready_time"])[:TAIL_COUNT]:
+        print(f"  {writer['vm']:12} {writer['address']:16} "
+              f"{writer['first_time'] - options.fault_time:6.1f} "
+              f"{writer['ready_time'] - options.fault_time:6.1f}")
     end_time = max(map(max, ready_times.values()), default=float("inf"))
     reads = json.loads(options.latencies.read_text())
     print_distribution("read before the fault, ms",

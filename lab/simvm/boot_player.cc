@@ -157,9 +157,10 @@ void BootPlayer::receive_reply() {
   }
   ++completed_count_;
   sample_.byte_count += std::int64_t{get_length(request)} * stride_;
+  (request.type == kReadType ? sample_.read_time : sample_.write_time) +=
+      read_monotonic_time() - send_times_.front();
   if (request.type == kReadType) {
     sample_.read_count += stride_;
-    sample_.read_time += read_monotonic_time() - send_times_.front();
   } else if (request.type == kFirstWriteType || sample_.write_count > 0) {
     sample_.write_count += stride_;
   }

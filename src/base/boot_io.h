@@ -35,6 +35,7 @@ struct BootIoSample {
   Duration read_time{};       // The sum of the latencies of the completed reads.
   bool is_throttled = false;  // From this sample on. Each change causes a sample.
   bool is_last = false;       // The answer to an order without a sample_interval.
+  Duration write_time{};      // Like read_time, of the writes and flushes.
 
   bool operator==(const BootIoSample&) const = default;
 };
@@ -96,17 +97,19 @@ inline std::string encode_boot_sample(const BootIoSample& sample) {
   return boot_io_detail::join_numbers({sample.age.count(), sample.request_count, sample.byte_count,
                                        sample.write_count, sample.read_count,
                                        sample.read_time.count(), sample.is_throttled ? 1 : 0,
-                                       sample.is_last ? 1 : 0});
+                                       sample.is_last ? 1 : 0, sample.write_time.count()});
 }
 
 inline std::optional<BootIoSample> decode_boot_sample(std::string_view text) {
-  const auto numbers = boot_io_detail::split_numbers<8>(text);
+  const auto numbers = boot_io_detail::split_numbers<9>(text);
   if (!numbers) {
     return std::nullopt;
   }
-  const auto [age, requests, bytes, writes, reads, read_time, throttled, last] = *numbers;
-  return BootIoSample{Duration(age),       requests,       bytes,    writes, reads,
-                      Duration(read_time), throttled != 0, last != 0};
+  const auto [age, requests, bytes, writes, reads, read_time, throttled, last, write_time] =
+      *numbers;
+  return BootIoSample{Duration(age),  requests,  bytes,
+                      writes,         reads,     Duration(read_time),
+                      throttled != 0, last != 0, Duration(write_time)};
 }
 
 inline std::string encode_boot_order(const BootOrder& order) {

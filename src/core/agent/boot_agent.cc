@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/placement/boot_storage.h"
 #include "core/state/readiness/readiness.h"
 
 namespace qfence {
@@ -14,6 +15,7 @@ constexpr Duration kDecisionTimeout = 10s;
 // BootOrder::throttle_end advances in these steps, and is one or two of them ahead.
 constexpr Duration kThrottleStep = 15s;
 constexpr Duration kThrottleReportDelay = 1s;
+constexpr Duration kEstimateLifetime = 60s;
 
 // Both settings are absent below feature version 3.
 bool is_admission_enabled(const ClusterState& state) {
@@ -25,6 +27,19 @@ bool is_admission_enabled(const ClusterState& state) {
 bool may_be_booting(const Vm& vm) {
   return vm.state == VmState::kStarting ||
          (vm.get_reported_state() == VmState::kRunning && vm.readiness != Readiness::kReady);
+}
+
+// The time from the start of a running VM until it must have written. A start that follows no
+// failure, or comes too late for P3, has the whole time.
+Duration compute_deadline_age(const ClusterState& state, const Vm& vm) {
+  std::int64_t origin_ms = vm.running_since_ms;
+  for (const HostFailurePointer& failure : state.get_data().incidents.get_failures()) {
+    if (failure->fault_time_ms() + kBootAdmissionDeadlineMs > vm.running_since_ms &&
+        find_row(*failure, vm.id) >= 0) {
+      origin_ms = std::min(origin_ms, failure->fault_time_ms());
+    }
+  }
+  return from_milliseconds(origin_ms + kBootAdmissionDeadlineMs - vm.running_since_ms);
 }
 
 }  // namespace
@@ -49,7 +64,11 @@ void BootAgent::handle_instance_report(const InstanceReport& report) {
 }
 
 void BootAgent::handle_decision(const boot_pb::Decision& decision, MonotonicTime now) {
-  estimates_ = decision.estimates();
+  for (const boot_pb::Estimate& message : decision.estimates()) {
+    KnownStorm& storm = storms_[message.storage_key()];
+    storm.estimate = decode_estimate(message);
+    storm.decision_time = now;
+  }
   for (const bool is_throttled : {false, true}) {
     for (const std::uint64_t id :
          is_throttled ? decision.throttled_vms() : decision.admitted_vms()) {
@@ -86,21 +105,53 @@ BootDirectives BootAgent::update_boots(const ClusterState& state, const Host& ho
     }
     boot.decision_time = boot.decision_time.value_or(now);
     boot.has_ended |= !is_enabled || !may_be_booting(*vm);
+    if (!boot.has_ended && !boot.deadline_age && vm->running_since_ms != 0) {
+      boot.deadline_age = compute_deadline_age(state, *vm);
+      boot.storage_key = get_storage_key(state, *vm);
+    }
+    if (const Duration age = boot.meter.get_load().age; age > 0s) {
+      boot.start_time = std::min(boot.start_time, now - age);
+    }
+    const MonotonicTime release_time =
+        has_hard_limit ? MonotonicTime::max() : get_release_time(boot, now);
+    boot.is_due = (boot.is_throttled && now >= release_time) ||
+                  (boot.is_due && !boot.meter.get_load().has_written);
     boot.is_throttled &=
-        !boot.has_ended && (has_hard_limit || now < *boot.decision_time + kDecisionTimeout);
-    directives[id] = make_directive(boot, now);
+        !boot.has_ended &&
+        (has_hard_limit || (!boot.is_due && now < *boot.decision_time + kDecisionTimeout));
+    directives[id] = make_directive(boot, release_time, now);
     ++entry;
   }
   return directives;
 }
 
-BootDirective BootAgent::make_directive(TrackedBoot& boot, MonotonicTime now) {
+BootLoad BootAgent::get_load(VmId vm, const TrackedBoot& boot) {
+  BootLoad load = boot.meter.get_load();
+  load.vm = vm;
+  load.remaining_time =
+      boot.deadline_age.value_or(from_milliseconds(kBootAdmissionDeadlineMs)) - load.age;
+  return load;
+}
+
+// In whole seconds, so that the order changes rarely.
+MonotonicTime BootAgent::get_release_time(const TrackedBoot& boot, MonotonicTime now) const {
+  const auto storm = storms_.find(boot.storage_key);
+  const BootLoad load = get_load({}, boot);
+  const MonotonicTime time =
+      std::min(boot.start_time, now) + load.age +
+      get_throttle_allowance(load, storm != storms_.end() ? storm->second.estimate.lead_time : 0s);
+  return time - time.time_since_epoch() % 1s;
+}
+
+BootDirective BootAgent::make_directive(TrackedBoot& boot, MonotonicTime release_time,
+                                        MonotonicTime now) {
   BootDirective directive{.epoch = boot.epoch, .order = {.sample_interval = 0s}};
   if (!boot.has_ended) {
     directive.order.sample_interval = boot.meter.get_sample_interval(boot.is_throttled);
   }
   if (boot.is_throttled) {
-    directive.order.throttle_end = now - now.time_since_epoch() % kThrottleStep + 2 * kThrottleStep;
+    directive.order.throttle_end =
+        std::min(release_time, now - now.time_since_epoch() % kThrottleStep + 2 * kThrottleStep);
   }
   if (boot.is_throttled && boot.meter.get_load().is_throttled) {
     boot.throttle_start = boot.throttle_start.value_or(now);
@@ -115,8 +166,7 @@ std::optional<boot_pb::Report> BootAgent::take_report(MonotonicTime now) {
   std::vector<BootLoad> loads;
   for (const auto& [id, boot] : boots_) {
     if (!boot.has_ended && boot.meter.is_booting()) {
-      loads.push_back(boot.meter.get_load());
-      loads.back().vm = id;
+      loads.push_back(get_load(id, boot));
     }
   }
   next_wakeup_ = MonotonicTime::max();
@@ -133,7 +183,13 @@ std::optional<boot_pb::Report> BootAgent::take_report(MonotonicTime now) {
   for (const BootLoad& load : loads) {
     *report.add_loads() = encode_boot_load(load);
   }
-  *report.mutable_estimates() = estimates_;
+  for (auto& [key, storm] : storms_) {
+    // What is left of an earlier storm says nothing of the next one.
+    if (now >= storm.decision_time + kEstimateLifetime) {
+      storm.estimate = {{storm.estimate.storage.base_latency_s}};
+    }
+    *report.add_estimates() = encode_estimate(key, storm.estimate);
+  }
   sent_loads_ = std::move(loads);
   return report;
 }

@@ -11,13 +11,17 @@ namespace qfence {
 struct BootLoad {
   VmId vm;
   Duration age{};
+  Duration remaining_time{};  // From that age until the guest must have written, for promise P3.
   double request_rate = 0;
   double byte_rate = 0;
-  // Both are zero if the guest was throttled, since its latency then shows nothing of the storage.
+  // These three are zero if the guest was throttled, since its latency then shows nothing of the
+  // storage.
   double read_rate = 0;
   double read_depth = 0;  // The mean number of pending reads.
+  double write_depth = 0;
   std::int64_t request_count = 0;
-  std::int64_t requests_to_first_write = 0;  // 0 until the guest has written.
+  std::int64_t requests_to_first_write = 0;  // 0 unless this daemon has seen the first write.
+  bool has_written = false;
   bool is_throttled = false;
   bool is_busy = false;        // It loads the storage, or would without its throttle.
   bool is_overdue = false;     // It has been busy for so long that no other boot waits for it.

@@ -12,7 +12,7 @@ class BootMeter {
   // Ignores a sample that is not newer than the previous one.
   void handle_sample(const BootIoSample& sample);
 
-  // Without the id of the VM.
+  // Without the id of the VM and remaining_time.
   const BootLoad& get_load() const { return load_; }
   // Whether it has read enough to count as a boot, and has not ended.
   bool is_booting() const;

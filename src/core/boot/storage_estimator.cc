@@ -32,6 +32,9 @@ constexpr int kMeasurementRefutationCount = 8;
 
 }  // namespace
 
+StorageEstimator::StorageEstimator(const StorageEstimate& estimate)
+    : estimate_(estimate), rate_round_count_(estimate.request_rate > 0 ? kRoundCount : 0) {}
+
 void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
   Round round{.reported_count = static_cast<double>(loads.size()),
               .has_throttled_boots = std::ranges::any_of(loads, &BootLoad::is_throttled)};
@@ -39,16 +42,17 @@ void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
   for (const BootLoad& load : loads) {
     round.request_rate += load.request_rate;
     round.byte_rate += load.byte_rate;
+    round.write_depth += load.write_depth;
     round.boot_count += load.is_busy && load.request_rate > 0 ? 1 : 0;
-    if (load.is_busy && load.read_rate > 0 && load.read_depth > 0) {
-      latencies_s.push_back(load.read_depth / load.read_rate);
+    if (const double latency_s = get_read_latency_s(load); latency_s > 0) {
+      latencies_s.push_back(latency_s);
     }
   }
   estimate_.peak_count = std::max(
       estimate_.peak_count, static_cast<double>(std::ranges::count_if(loads, &BootLoad::is_busy)));
   if (round.boot_count > 0) {
     const double weight = 1.0 / static_cast<double>(std::min(++rate_round_count_, kRoundCount));
-    request_rate_ += weight * (round.request_rate - request_rate_);
+    estimate_.request_rate += weight * (round.request_rate - estimate_.request_rate);
   }
   if (latencies_s.empty()) {
     return;
@@ -147,16 +151,18 @@ void StorageEstimator::count_started_boots(std::span<const BootLoad> loads) {
 bool StorageEstimator::update_base_latency() {
   max_request_rate_ = std::max(max_request_rate_, rounds_.back().request_rate);
   max_byte_rate_ = std::max(max_byte_rate_, rounds_.back().byte_rate);
+  const bool is_assumed = estimate_.base_latency_s == 0;
   const auto is_unsaturated = [&](const Round& round) {
     const double limit = kUnsaturatedUtilization * round.reported_count / round.started_count;
-    return round.request_rate < limit * max_request_rate_ &&
+    // Replicated writes can saturate a storage at a fraction of the throughput of its reads.
+    return (!is_assumed || round.write_depth < round.boot_count) &&
+           round.request_rate < limit * max_request_rate_ &&
            round.byte_rate < limit * max_byte_rate_;
   };
   const auto latest =
       std::ranges::find_if_not(rounds_ | std::views::reverse, [&](const Round& round) {
         return round.has_throttled_boots && is_unsaturated(round);
       }).base();
-  const bool is_assumed = estimate_.base_latency_s == 0;
   const bool is_refuted = rounds_.end() - latest >=
                           (is_assumed ? kAssumptionRefutationCount : kMeasurementRefutationCount);
   if (is_refuted) {

@@ -16,13 +16,19 @@ struct StorageEstimate {
   double base_latency_s = 0;    // Of a read that waits in no queue.
   double saturating_count = 0;  // The number of boots that just keep the storage busy.
   double peak_count = 0;        // The most busy boots that the storm has had, throttled or not.
+  double request_rate = 0;      // The mean of the recent rounds.
 };
+
+// Zero if the boot is idle, or has completed no read.
+inline double get_read_latency_s(const BootLoad& load) {
+  return load.is_busy && load.read_rate > 0 ? load.read_depth / load.read_rate : 0;
+}
 
 // Estimates how many concurrent boots a storage sustains. If the reads of n boots take k times the
 // base latency, then n / k boots would keep it as busy without a queue.
 class StorageEstimator {
  public:
-  explicit StorageEstimator(const StorageEstimate& estimate = {}) : estimate_(estimate) {}
+  explicit StorageEstimator(const StorageEstimate& estimate = {});
 
   // Call it once in each kBootRoundInterval, with every boot of the storage.
   void handle_loads(std::span<const BootLoad> loads);
@@ -31,14 +37,15 @@ class StorageEstimator {
   double get_base_latency_s() const;
   // A number of boots that have recently run together without slowing each other, or zero.
   double get_independent_count() const { return hold_round_count_ > 0 ? independent_count_ : 0; }
-  // The mean of the recent rounds.
-  double get_request_rate() const { return request_rate_; }
+  // The median read latency of the latest round that had reads, or zero.
+  double get_latency_s() const { return rounds_.empty() ? 0 : rounds_.back().latency_s; }
 
  private:
   struct Round {
     double latency_s = 0;
     double request_rate = 0;
     double byte_rate = 0;
+    double write_depth = 0;
     double boot_count = 0;  // Busy and measured.
     double reported_count = 0;
     double started_count = 0;  // Also those whose first sample came in a later round.
@@ -61,7 +68,6 @@ class StorageEstimator {
 
   StorageEstimate estimate_;
   std::deque<Round> rounds_;  // The recent ones that had reads, oldest first.
-  double request_rate_ = 0;
   std::size_t rate_round_count_ = 0;
   double max_request_rate_ = 0;
   double max_byte_rate_ = 0;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "core/boot/boot_messages.h"
@@ -18,9 +19,7 @@ class BootMonitor {
 
   void handle_report(HostId host, const boot_pb::Report& report, MonotonicTime now);
   // Runs a round if one is due.
-  std::map<HostId, boot_pb::Decision> take_decisions(const ClusterState& state,
-                                                     std::int64_t cluster_time_ms,
-                                                     MonotonicTime now);
+  std::map<HostId, boot_pb::Decision> take_decisions(const ClusterState& state, MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
 
  private:
@@ -32,21 +31,17 @@ class BootMonitor {
     boot_pb::Decision sent_decision;
     MonotonicTime send_time = MonotonicTime::min();
   };
-  struct Deadline {
-    Epoch epoch;
-    std::int64_t time_ms = 0;
-  };
 
-  std::map<StorageKey, std::vector<Boot>> group_boots(const ClusterState& state,
-                                                      std::int64_t cluster_time_ms);
-  std::vector<VmId> choose_throttled_vms(const ClusterState& state, std::int64_t cluster_time_ms);
+  std::map<StorageKey, std::vector<Boot>> group_boots(const ClusterState& state);
+  std::vector<VmId> choose_throttled_vms(const ClusterState& state, MonotonicTime now);
 
   Term term_;
+  MonotonicTime election_time_;
   MonotonicTime round_time_;
   std::map<HostId, HostBoots> hosts_;
-  std::map<VmId, Deadline> deadlines_;
-  std::map<StorageKey, BootScheduler> schedulers_;           // Of the storms in progress.
-  std::map<StorageKey, StorageEstimate> initial_estimates_;  // For the next storm of each storage.
+  std::set<VmId> scheduled_vms_;                           // Of the latest round.
+  std::map<StorageKey, BootScheduler> schedulers_;         // Of the storms in progress.
+  std::map<StorageKey, StormEstimate> initial_estimates_;  // For the next storm of each storage.
 };
 
 }  // namespace qfence

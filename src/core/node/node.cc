@@ -379,8 +379,7 @@ void Node::run_controller(const LeaderTimes& times) {
     *envelope.mutable_withdrawal_request() = std::move(request);
     send_envelope(host, std::move(envelope), times.now);
   }
-  for (auto& [host, decision] :
-       boot_monitor_->take_decisions(get_state(), times.cluster_time_ms, times.now)) {
+  for (auto& [host, decision] : boot_monitor_->take_decisions(get_state(), times.now)) {
     node_pb::Envelope envelope;
     *envelope.mutable_boot_decision() = std::move(decision);
     send_envelope(host, std::move(envelope), times.now);

@@ -16,14 +16,6 @@ using cluster_pb::HostFailure;
 
 namespace {
 
-// Returns the index of `vm` in failure.vms(), or -1.
-int find_row(const HostFailure& failure, VmId vm) {
-  const auto row = std::ranges::lower_bound(failure.vms(), vm.get_value(), {}, &AffectedVm::id);
-  return row != failure.vms().end() && VmId(row->id()) == vm
-             ? static_cast<int>(row - failure.vms().begin())
-             : -1;
-}
-
 AffectedVm::Service classify_service(const Vm& vm) {
   if (!vm.is_enabled) {
     return AffectedVm::DISABLED;
@@ -38,6 +30,13 @@ AffectedVm::Service classify_service(const Vm& vm) {
 }
 
 }  // namespace
+
+int find_row(const HostFailure& failure, VmId vm) {
+  const auto row = std::ranges::lower_bound(failure.vms(), vm.get_value(), {}, &AffectedVm::id);
+  return row != failure.vms().end() && VmId(row->id()) == vm
+             ? static_cast<int>(row - failure.vms().begin())
+             : -1;
+}
 
 std::uint64_t IncidentLog::add_failure(HostFailure failure, std::int64_t grouping_window_ms,
                                        bool compares_faults) {

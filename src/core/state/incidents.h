@@ -63,6 +63,9 @@ class IncidentLog {
 
 class Transaction;
 
+// Returns the index of `vm` in failure.vms(), or -1.
+int find_row(const cluster_pb::HostFailure& failure, VmId vm);
+
 // Whether the VM has run again, and is still expected to become ready.
 inline bool is_service_pending(cluster_pb::AffectedVm::Service service) {
   return service == cluster_pb::AffectedVm::BOOTING || service == cluster_pb::AffectedVm::NOT_READY;

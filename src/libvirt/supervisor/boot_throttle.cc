@@ -68,6 +68,7 @@ Result<BootIoSample> query_totals(const QmpFunction& execute) {
         get_total("rd_operations") + get_total("wr_operations") + get_total("flush_operations");
     sample.byte_count += get_total("rd_bytes") + get_total("wr_bytes");
     sample.read_time += Duration(get_total("rd_total_time_ns"));
+    sample.write_time += Duration(get_total("wr_total_time_ns") + get_total("flush_total_time_ns"));
   }
   return sample;
 }

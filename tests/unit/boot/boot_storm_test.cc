@@ -116,8 +116,40 @@ TEST(BootStormTest, EndlessBootsLoseTheirPrecedence) {
 
 TEST(BootStormTest, KeepsTargetsAcrossLeaderChange) {
   Storm storm = make_storm(60, {.byte_rate = 375e6});
-  storm.leader_change_time_s = 8;
+  storm.leader_change_times_s = {8};
   expect_targets_on_fifo_storage(storm);
+}
+
+// The storage needs 80 to 90% of the time before the deadline for the first writes alone.
+TEST(BootStormTest, LetsEveryGuestWriteBeforeDeadlineAcrossRepeatedLeaderChanges) {
+  for (const double interval_s : {3.0, 7.0, 11.0, 19.0}) {
+    for (const double byte_rate : {8e6, 12e6, 20e6}) {
+      Storm storm = make_storm(40, {.byte_rate = byte_rate});
+      storm.stride = 10;
+      for (double time_s = 10; time_s < kStormDeadlineS; time_s += interval_s) {
+        storm.leader_change_times_s.push_back(time_s);
+      }
+      EXPECT_LE(simulate_storm(storm).last_first_write_s, kStormDeadlineS)
+          << "interval_s=" << interval_s << " byte_rate=" << byte_rate;
+    }
+  }
+}
+
+// Like the measured Ceph cluster: four servers, three replicas, and a tenth of each boot.
+TEST(BootStormTest, GuestsOfSlowHostsAreNoTailOfTopPriority) {
+  for (const double launch_delay_s : {0.0, 2.0}) {
+    const StormResult result = simulate_storm({.groups = {{60, 900}, {80, 500}, {60, 100}},
+                                               .storage = {.byte_rate = 185e6,
+                                                           .latency_s = 0.002,
+                                                           .server_count = 4,
+                                                           .is_striped = true,
+                                                           .replica_count = 3,
+                                                           .write_latency_s = 0.006},
+                                               .launch_time_s = 2,
+                                               .hosts = {15, launch_delay_s, 0.003},
+                                               .stride = 10});
+    EXPECT_LE(result.top_time_s, 1.25 * result.top_limit_s) << "launch_delay_s=" << launch_delay_s;
+  }
 }
 
 TEST(BootStormTest, KeepsHardLimitBeyondDeadline) {

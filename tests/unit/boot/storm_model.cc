@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdio>
 #include <deque>
+#include <optional>
 #include <queue>
 #include <random>
 #include <string>
@@ -21,6 +22,7 @@ constexpr double kMessageDelayS = 0.02;
 constexpr double kReportIntervalS = 0.1;
 constexpr double kBystanderIntervalS = 0.02;
 constexpr double kElectionTimeS = 2;
+constexpr double kRetransmissionTimeS = 0.2;
 constexpr double kMaxTimeS = 600;
 constexpr std::size_t kMenuIndex = 50;
 
@@ -47,12 +49,18 @@ Trace read_trace(const std::string& name) {
   return trace;
 }
 
-const Trace& get_trace(BootKind kind) {
+Trace make_trace(BootKind kind, std::size_t stride) {
   static const Trace after_crash = read_trace("after_crash");
   static const Trace clean = read_trace("clean");
   static const Trace light{{'R', 512}, {'R', 4096}, {'R', 4096}, {'W', 512}};
   static const Trace hung(after_crash.begin(), after_crash.begin() + 2000);
-  return *std::array{&after_crash, &clean, &light, &hung, &hung}.at(static_cast<int>(kind));
+  const Trace& all =
+      *std::array{&after_crash, &clean, &light, &hung, &hung}.at(static_cast<int>(kind));
+  Trace trace;
+  for (std::size_t index = 0; index < all.size(); index += stride) {
+    trace.push_back(all[index]);
+  }
+  return trace;
 }
 
 Duration to_duration(double seconds) { return Duration(static_cast<std::int64_t>(seconds * 1e9)); }
@@ -71,6 +79,7 @@ struct Guest {
   std::uint32_t pending_count = 0;
   double next_issue_time_s = 0;
   double completion_time_s = 0;
+  double cpu_time_s = 0;  // Of its host, for each completion.
   bool is_wakeup_scheduled = false;
   bool is_done = false;
   bool was_throttled = false;
@@ -86,13 +95,18 @@ class StormSimulation {
  public:
   explicit StormSimulation(const Storm& storm) : storm_(storm), random_(storm.seed) {
     for (const GuestGroup& group : storm.groups) {
-      guests_.insert(guests_.end(), group.count,
-                     {.group = &group, .trace = &get_trace(group.kind)});
+      traces_.push_back(make_trace(group.kind, storm.stride));
+      guests_.insert(guests_.end(), group.count, {.group = &group, .trace = &traces_.back()});
     }
     for (std::size_t index = 0; index < guests_.size(); ++index) {
       const double rank = static_cast<double>(index) / static_cast<double>(guests_.size());
       Guest& guest = guests_[index];
       guest.start_time_s = storm.launch_time_s * (rank + draw_fraction()) / 2;
+      if (const std::size_t interval = storm.hosts.slow_guest_interval;
+          interval != 0 && index % interval == interval - 1) {
+        guest.start_time_s += storm.hosts.launch_delay_s;
+        guest.cpu_time_s = storm.hosts.request_time_s;
+      }
       guest.sample.is_throttled = storm.hard_limit != 0;
       remaining_count_ += guest.group->kind != BootKind::kEndless ? 1 : 0;
       guest.next_issue_time_s = guest.start_time_s;
@@ -146,6 +160,7 @@ class StormSimulation {
   void schedule_event(double time_s, EventKind kind, const Request& request = {}) {
     events_.push({time_s, kind, request});
   }
+  MonotonicTime get_time() const { return MonotonicTime(to_duration(now_s_)); }
   std::size_t get_bystander_index() const { return guests_.size() - 1; }
 
   // Bandwidth and requests are separate resources of one queue, so the scarcer one counts.
@@ -153,14 +168,19 @@ class StormSimulation {
     return std::max(request.byte_count / storm_.storage.byte_rate, 1 / storm_.storage.request_rate);
   }
 
+  std::size_t count_replicas(const TraceRequest& request) const {
+    return request.operation == 'W' ? storm_.storage.replica_count : 1;
+  }
+
   void compute_limits() {
     double work_s = 0;
     for (const GuestGroup& group : storm_.groups) {
-      const Trace& trace = get_trace(group.kind);
+      const Trace& trace = traces_[&group - storm_.groups.data()];
       double serial_time_s = group.menu_time_s;
       std::vector<double> completion_times_s;
       for (const TraceRequest& request : trace) {
-        work_s += get_service_time(request) * static_cast<double>(group.count);
+        work_s +=
+            get_service_time(request) * static_cast<double>(group.count * count_replicas(request));
         serial_time_s += group.think_time_s / static_cast<double>(trace.size());
         if (completion_times_s.size() > request.max_pending) {
           serial_time_s =
@@ -221,7 +241,7 @@ class StormSimulation {
       guest.next_issue_time_s =
           now_s_ + guest.group->think_time_s / static_cast<double>(guest.trace->size()) +
           (guest.next_index == kMenuIndex ? guest.group->menu_time_s : 0) +
-          (guest.sample.is_throttled ? 1.0 / kThrottledRequestRate : 0);
+          (guest.sample.is_throttled ? 1.0 * storm_.request_weight / kThrottledRequestRate : 0);
       submit_request({index, request, now_s_});
     }
   }
@@ -260,15 +280,27 @@ class StormSimulation {
     const double latency_s =
         storm_.storage.latency_s / (now_s_ < storm_.storage.cache_time_s ? 20 : 1);
     const std::size_t server_count = free_times_s_.size();
-    double& free_time_s =
-        free_times_s_[(storm_.storage.is_striped ? random_() : request.guest_index) % server_count];
-    free_time_s = std::max(free_time_s, now_s_) +
-                  get_service_time(request.content) * static_cast<double>(server_count) / speed;
-    double time_s = free_time_s + latency_s * (0.5 + draw_fraction());
-    if (storm_.storage.serial_time_s > 0) {
-      double& completion_time_s = guests_[request.guest_index].completion_time_s;
-      time_s = completion_time_s =
-          std::max(time_s, completion_time_s + storm_.storage.serial_time_s);
+    const std::size_t first_server = storm_.storage.is_striped ? random_() : request.guest_index;
+    const double service_time_s =
+        get_service_time(request.content) * static_cast<double>(server_count) / speed;
+    double time_s = now_s_;
+    for (std::size_t replica = 0; replica < count_replicas(request.content); ++replica) {
+      double& free_time_s = free_times_s_[(first_server + replica) % server_count];
+      free_time_s = std::max(free_time_s, now_s_) + service_time_s;
+      time_s = std::max(time_s, free_time_s);
+    }
+    if (storm_.storage.loss_fraction > 0 && time_s > now_s_ + 2 * service_time_s &&
+        draw_fraction() < storm_.storage.loss_fraction) {
+      time_s += kRetransmissionTimeS;
+    }
+    time_s +=
+        (latency_s + (request.content.operation == 'W' ? storm_.storage.write_latency_s : 0)) *
+        (0.5 + draw_fraction());
+    if (Guest& guest = guests_[request.guest_index];
+        storm_.storage.serial_time_s + guest.cpu_time_s > 0) {
+      time_s = guest.completion_time_s =
+          std::max(time_s, guest.completion_time_s + storm_.storage.serial_time_s) +
+          guest.cpu_time_s;
     }
     schedule_event(time_s, EventKind::kCompleted, request);
   }
@@ -278,18 +310,24 @@ class StormSimulation {
       return bystander_latencies_s_.push_back(now_s_ - request.issue_time_s);
     }
     Guest& guest = guests_[request.guest_index];
-    ++guest.sample.request_count;
-    guest.sample.byte_count += request.content.byte_count;
+    guest.sample.request_count += storm_.request_weight;
+    guest.sample.byte_count += std::int64_t{request.content.byte_count} * storm_.request_weight;
+    (request.content.operation == 'R' ? guest.sample.read_time : guest.sample.write_time) +=
+        to_duration(now_s_ - request.issue_time_s);
     if (request.content.operation == 'R') {
-      ++guest.sample.read_count;
-      guest.sample.read_time += to_duration(now_s_ - request.issue_time_s);
+      guest.sample.read_count += storm_.request_weight;
     } else if (request.content.operation == 'W' && guest.sample.write_count++ == 0) {
       result_.last_first_write_s = now_s_;
     }
     if (--guest.pending_count == 0 && guest.next_index == guest.trace->size()) {
       guest.is_done = true;
       --remaining_count_;
-      result_.top_time_s = guest.group == &storm_.groups.front() ? now_s_ : result_.top_time_s;
+      if (guest.group == &storm_.groups.front()) {
+        result_.top_time_s = now_s_;
+        if (++done_top_count_ * 10 <= guest.group->count * 9) {
+          result_.top_p90_time_s = now_s_;
+        }
+      }
     }
     issue_requests(request.guest_index);
   }
@@ -297,6 +335,7 @@ class StormSimulation {
   void take_sample(std::size_t index) {
     Guest& guest = guests_[index];
     guest.sample.age = to_duration(now_s_ - guest.start_time_s);
+    guest.sample.request_count += guest.sample.is_throttled && storm_.request_weight > 1 ? 1 : 0;
     guest.meter.handle_sample(guest.sample);
     if (guest.meter.has_ended()) {
       guest.sample.is_throttled = false;
@@ -330,6 +369,8 @@ class StormSimulation {
       if (guest.meter.is_booting()) {
         guest.reported_load = guest.meter.get_load();
         guest.reported_load->vm = VmId(index + 1);
+        guest.reported_load->remaining_time =
+            to_duration(kStormDeadlineS - guest.start_time_s) - guest.reported_load->age;
       }
       free_count += !guest.is_done && !guest.sample.is_throttled ? 1 : 0;
     }
@@ -338,21 +379,22 @@ class StormSimulation {
 
   void run_round() {
     double next_time_s = now_s_ + to_seconds(kBootRoundInterval);
-    if (storm_.leader_change_time_s && now_s_ < *storm_.leader_change_time_s &&
-        next_time_s >= *storm_.leader_change_time_s) {
+    if (leader_change_count_ < storm_.leader_change_times_s.size() &&
+        next_time_s >= storm_.leader_change_times_s[leader_change_count_]) {
+      ++leader_change_count_;
       next_time_s += kElectionTimeS;
-      scheduler_ = BootScheduler(scheduler_.get_estimate());
+      scheduler_ = BootScheduler(scheduler_.get_estimate(get_time()), get_time());
       return schedule_event(next_time_s, EventKind::kRound);
     }
     schedule_event(next_time_s, EventKind::kRound);
     std::vector<Boot> boots;
     for (const Guest& guest : guests_) {
       if (guest.reported_load) {
-        boots.push_back(
-            {*guest.reported_load, guest.group->priority, to_duration(kStormDeadlineS - now_s_)});
+        boots.push_back({*guest.reported_load, guest.group->priority});
       }
     }
-    std::vector<VmId> throttled = scheduler_.choose_throttled_vms(boots, storm_.hard_limit);
+    std::vector<VmId> throttled =
+        scheduler_.choose_throttled_vms(boots, get_time(), storm_.hard_limit);
     std::ranges::sort(throttled);
     for (const Boot& boot : boots) {
       const std::size_t index = boot.load.vm.get_value() - 1;
@@ -366,14 +408,17 @@ class StormSimulation {
 
   const Storm& storm_;
   std::minstd_rand random_;
+  std::deque<Trace> traces_;  // Of each group.
   std::vector<Guest> guests_;
   std::priority_queue<Event> events_;
   double now_s_ = 0;
   std::size_t remaining_count_ = 0;
+  std::size_t done_top_count_ = 0;
+  std::size_t leader_change_count_ = 0;
   std::vector<double> free_times_s_ = std::vector<double>(storm_.storage.server_count);
   std::deque<std::size_t> round_robin_;
   bool is_serving_ = false;
-  BootScheduler scheduler_;
+  BootScheduler scheduler_{{}, {}};
   std::vector<double> bystander_latencies_s_;
   StormResult result_;
 };

@@ -5,7 +5,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 namespace qfence::testing {
@@ -31,6 +30,16 @@ struct StorageModel {
   // FIFO servers that share the rates equally. A guest uses one of them, unless is_striped.
   std::size_t server_count = 1;
   bool is_striped = false;
+  std::size_t replica_count = 1;  // A write occupies this many servers, and waits for all of them.
+  double write_latency_s = 0;     // In addition to latency_s.
+  double loss_fraction = 0;       // Of the requests that are queued. TCP repeats each after 0.2 s.
+};
+
+// Every slow_guest_interval-th guest is on a host that is short of CPU time.
+struct HostModel {
+  std::size_t slow_guest_interval = 0;
+  double launch_delay_s = 0;
+  double request_time_s = 0;  // The CPU time of each request of such a guest.
 };
 
 struct Storm {
@@ -39,13 +48,18 @@ struct Storm {
   bool has_admission = true;
   double launch_time_s = 1;  // The guests begin within this time, the highest priority first.
   std::size_t hard_limit = 0;
-  std::optional<double> leader_change_time_s;
+  std::vector<double> leader_change_times_s;  // Ascending.
+  HostModel hosts;
+  std::size_t stride = 1;  // A guest replays every stride-th request.
+  // Each request counts as that many, also under a throttle, as with the lab's stand-in.
+  int request_weight = 1;
   std::uint32_t seed = 1;
 };
 
 // Times are seconds after the first start. A limit is the least time that the storage permits.
 struct StormResult {
   double top_time_s = 0;
+  double top_p90_time_s = 0;
   double top_limit_s = 0;
   double last_time_s = 0;
   double last_limit_s = 0;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/agent/boot_agent.h"
+#include "core/placement/boot_storage.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -48,8 +49,7 @@ class BootMonitorTest : public ClusterFixture {
         monitor_->handle_report(get_host("r1-h1").id, *report, now_);
       }
       if (monitor_) {
-        for (const auto& [host, decision] :
-             monitor_->take_decisions(get_state(), get_time_ms(), now_)) {
+        for (const auto& [host, decision] : monitor_->take_decisions(get_state(), now_)) {
           agent_.handle_decision(decision, now_);
         }
       }
@@ -135,6 +135,29 @@ TEST_F(BootMonitorTest, DeadlineCountsFromFault) {
   run_for(3s);
   EXPECT_THAT(list_throttled_guests(), ElementsAre("app-1", "app-2"));
   run_for(7500ms);
+  EXPECT_THAT(list_throttled_guests(), IsEmpty());
+}
+
+TEST_F(BootMonitorTest, HostReleasesDueGuestAgainstDecisionsOfLeader) {
+  start_storm();
+  run_for(3s);
+  monitor_.reset();
+  boot_pb::Decision decision;
+  decision.add_throttled_vms(get_vm("app-1").id.get_value());
+  boot_pb::Estimate& estimate = *decision.add_estimates();
+  estimate.set_storage_key(get_storage_key(get_state(), get_vm("app-1")));
+  const auto repeat_decision = [&](Duration lead_time, int second_count) {
+    estimate.set_lead_time_ms(to_milliseconds(lead_time));
+    for (int second = 0; second < second_count; ++second) {
+      agent_.handle_decision(decision, now_);
+      run_for(1s);
+    }
+  };
+  repeat_decision(40s, 65);
+  EXPECT_THAT(list_throttled_guests(), ElementsAre("app-1"));
+  repeat_decision(40s, 3);
+  EXPECT_THAT(list_throttled_guests(), IsEmpty());
+  repeat_decision(0s, 3);
   EXPECT_THAT(list_throttled_guests(), IsEmpty());
 }
 
