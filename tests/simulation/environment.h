@@ -13,6 +13,7 @@
 #include "simulation/network.h"
 #include "simulation/request_checker.h"
 #include "simulation/short_lease_checker.h"
+#include "simulation/simulated_boots.h"
 #include "simulation/simulated_slots.h"
 #include "simulation/write_checker.h"
 
@@ -51,6 +52,7 @@ struct Environment {
   SimulatedNetwork network{scheduler, random};
   WriteChecker writes{scheduler};
   SimulatedSlots slots{scheduler, random, writes};
+  SimulatedBoots boots{scheduler};
   ShortLeaseChecker short_leases{writes};
   ImageChecker images{writes};
   RequestChecker requests{scheduler};

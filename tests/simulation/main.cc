@@ -96,6 +96,7 @@ int main(int argc, char** argv) try {
       {"snapshots", qfence::RunSelection::kSnapshots},
       {"service-links", qfence::RunSelection::kServiceLinks},
       {"fast-fences", qfence::RunSelection::kFastFences},
+      {"boot-storms", qfence::RunSelection::kBootStorms},
       {"short-lease", qfence::RunSelection::kShortLease},
       {"background-tasks", qfence::RunSelection::kBackgroundTasks}};
   app.add_option_function<std::string>(

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/instrumentation.h"
+#include "simulation/boot_storm_run.h"
 #include "simulation/datastore_run.h"
 #include "simulation/fast_fence_run.h"
 #include "simulation/local_fault_run.h"
@@ -330,6 +331,9 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection sele
       return {options.host_count, "",
               selection == RunSelection::kSnapshots ? run_snapshots(options)
                                                     : run_service_link_faults(options)};
+    }
+    if (selection == RunSelection::kBootStorms) {
+      return {options.host_count, "", run_boot_storm(options)};
     }
     if (selection == RunSelection::kFastFences) {
       const std::size_t count = std::min(options.host_count, kMaxSmallHostCount);

@@ -17,6 +17,7 @@ enum class RunSelection {
   kServiceLinks,
   kShortLease,
   kBackgroundTasks,
+  kBootStorms,
   kFastFences
 };
 

@@ -359,11 +359,15 @@ void SimulatedWatchdog::check_deadline() const {
 
 void SimulatedWatchdog::perform_action(const InstanceAction& action) {
   const ProcessKey key{action.request.vm, action.request.epoch};
-  const auto start_executing = [this, key](Process& process) {
-    process.is_executing = true;
-    update_writing(key, process);
-    report_phase(key, InstancePhase::kRunning);
-  };
+  const auto start_executing =
+      [this, key, is_launch = action.operation != InstanceOperation::kResume](Process& process) {
+        process.is_executing = true;
+        update_writing(key, process);
+        report_phase(key, InstancePhase::kRunning);
+        if (is_launch && process.spec->libvirt_xml().empty() && process.spec->boot_ms() > 0) {
+          begin_boot(key);
+        }
+      };
   const auto stop = [this, key](Process&) { end_process(key, StopCause::kRequested); };
   const auto drain = [this, key](Process& process) {
     process.is_io_drained = true;
@@ -379,6 +383,10 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
   }
   Process& process = processes_.at(key);
   process.follows_devices |= action.request.attributes.contains(kDirectivesAttribute);
+  if (const auto entry = action.request.attributes.find(kBootOrderAttribute);
+      entry != action.request.attributes.end()) {
+    process.boot_order = decode_boot_order(entry->second).value();
+  }
   const SupervisorDirectives directives = decode_directives(action.request);
   // Like a supervisor, it opens no image before the daemon's verdict.
   InstanceOperation operation = action.operation;
@@ -496,6 +504,19 @@ void SimulatedWatchdog::launch_on_processors(ProcessKey key,
   processors_->begin_launch(
       {[this, key] { return processes_.contains(key); }, report_progress,
        [this, key, start_executing] { start_executing(processes_.at(key)); }});
+}
+
+void SimulatedWatchdog::begin_boot(ProcessKey key) {
+  const auto find_order = [this, key] {
+    return processes_.contains(key) ? std::optional(processes_.at(key).boot_order) : std::nullopt;
+  };
+  const auto set_attribute = [this, key](const std::string& name, const std::string& value) {
+    InstanceReport& report = processes_.at(key).report;
+    report.attributes[name] = value;
+    send_report(report);
+  };
+  environment_.boots.begin_boot(processes_.at(key).spec->name(),
+                                {find_order, [this] { return get_now(); }, set_attribute});
 }
 
 void SimulatedWatchdog::continue_release(ProcessKey key, SupervisorDirectives::ReleaseStep step) {

@@ -82,6 +82,7 @@ class SimulatedWatchdog {
     bool awaits_image_verdict = false;
     std::vector<std::string> overlay_paths;  // Those that it created, with the active one last.
     std::uint64_t device_sequence = 0;
+    BootOrder boot_order;
     InstanceReport report;  // The supervisor's latest.
   };
 
@@ -97,12 +98,13 @@ class SimulatedWatchdog {
   void perform_action(const InstanceAction& action);
   void launch_process(const InstanceRequest& request);
   void launch_on_processors(ProcessKey key, const std::function<void(Process&)>& start_executing);
+  void begin_boot(ProcessKey key);
   void continue_release(ProcessKey key, SupervisorDirectives::ReleaseStep step);
   void start_transfer(ProcessKey key);
   // Runs `effect` after `delay` if the process still exists.
   void schedule_effect(ProcessKey key, Duration delay, const std::function<void(Process&)>& effect);
   // Like schedule_effect, but also waits while the VM has `fault`.
-  void schedule_after_fault(ProcessKey key, bool VmFault::* fault, Duration delay,
+  void schedule_after_fault(ProcessKey key, bool VmFault::*fault, Duration delay,
                             const std::function<void(Process&)>& effect);
   Duration draw_operation_time(Duration usual_maximum);
   void update_writing(ProcessKey key, Process& process, Duration landing_delay = {});

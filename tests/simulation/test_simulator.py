@@ -80,9 +80,14 @@ FAST_FENCE_MUTANTS = {name: "P[12]:" for name in MUTANTS if name.startswith("fas
     "fast_fence_reinstates_live_host": "cascade: a fence reinstates",
     "fast_fence_reinstates_rejoined_host": "cascade: a fence reinstates",
 }
+# The report that each must cause in the runs of `--only boot-storms`.
+BOOT_STORM_MUTANTS = {"boot_storm_forgotten_by_new_leader": "has not written",
+                      "boot_due_guests_share_storage": "has not written",
+                      "boot_deadline_counts_from_start": "P3:",
+                      "boot_dependent_never_yields": "waits for its dependency"}
 HARMLESS_MUTANT = "leader_fences_disarmed_host"
 SAFETY_MUTANTS = set(MUTANTS) - {*RARELY_CAUGHT_MUTANTS, *REPORTS_BY_MUTANT, *SNAPSHOT_MUTANTS,
-                                 *FAST_FENCE_MUTANTS, HARMLESS_MUTANT}
+                                 *FAST_FENCE_MUTANTS, *BOOT_STORM_MUTANTS, HARMLESS_MUTANT}
 
 
 def run_simulator(*arguments):
@@ -93,7 +98,8 @@ def run_simulator(*arguments):
 @pytest.mark.long
 @pytest.mark.parametrize("size_arguments", [
     ("--count", 2000), ("--count", 100, "--hosts", 13), ("--count", 2, "--hosts", 80),
-    ("--count", 300, "--only", "background-tasks"), ("--count", 300, "--only", "fast-fences")])
+    ("--count", 300, "--only", "background-tasks"), ("--count", 300, "--only", "fast-fences"),
+    ("--count", 200, "--only", "boot-storms")])
 def test_fixed_seeds_keep_every_promise(size_arguments):
     result = run_simulator("--seed", 1, "--jobs", 4, *size_arguments)
     assert result.returncode == 0, result.stdout
@@ -149,6 +155,13 @@ def test_fast_fence_runs_detect_the_deliberate_bug(mutant):
     result = run_simulator("--mutant", mutant, "--only", "fast-fences", "--hosts", 3,
                            "--count", 2000, "--jobs", 4, "--max-failures", 1)
     assert re.search(FAST_FENCE_MUTANTS[mutant], result.stdout), result.stdout
+
+
+@pytest.mark.parametrize("mutant", BOOT_STORM_MUTANTS)
+def test_boot_storm_runs_detect_the_deliberate_bug(mutant):
+    result = run_simulator("--mutant", mutant, "--only", "boot-storms", "--hosts", 5,
+                           "--count", 200, "--jobs", 4, "--max-failures", 1)
+    assert BOOT_STORM_MUTANTS[mutant] in result.stdout, result.stdout
 
 
 def test_state_machine_alone_refuses_the_fence_of_a_disarmed_host():
