@@ -6,6 +6,7 @@
 #include <csignal>
 #include <map>
 
+#include "base/os/clock.h"
 #include "base/os/task_queue.h"
 #include "base/os/threads.h"
 #include "core/agent/ready_checks.pb.h"
@@ -17,6 +18,8 @@
 
 namespace qfence {
 namespace {
+
+constexpr Duration kHeartbeatInterval = 1s;
 
 Probe make_probe(const ready_pb::Request& request, AgentLimits& limits, const std::string& uri) {
   const Result<ReadyCheck> check = parse_ready_check(request.ready_check());
@@ -51,8 +54,12 @@ void send_verdict(std::uint64_t id, const std::string& failure) {
 [[noreturn]] void serve_requests(const std::string& uri) {
   AgentLimits limits;
   std::map<std::uint64_t, std::stop_source> stop_sources;
-  while (true) {
-    wait_until_readable({STDIN_FILENO}, MonotonicTime::max());
+  for (MonotonicTime heartbeat_time;;) {
+    if (read_monotonic_time() >= heartbeat_time) {
+      send_verdict(0, "heartbeat");  // An empty packet would mean the end of the connection.
+      heartbeat_time = read_monotonic_time() + kHeartbeatInterval;
+    }
+    wait_until_readable({STDIN_FILENO}, heartbeat_time);
     const std::optional<std::string> packet = receive_packet(STDIN_FILENO);
     if (!packet && errno == EAGAIN) {
       continue;

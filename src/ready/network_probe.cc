@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 
 #include <array>
+#include <cstdlib>
 #include <memory>
 
 namespace qfence {
@@ -79,6 +80,9 @@ Status probe_http_url(const std::string& url) {
   const curl_write_callback refuse_body = [](char*, std::size_t, std::size_t, void*) {
     return std::size_t{0};
   };
+  if (const char* path = std::getenv("SSL_CERT_FILE")) {
+    transfer.set_option(CURLOPT_CAINFO, path);
+  }
   transfer.set_option(CURLOPT_USERAGENT, "qfence/" QFENCE_VERSION);
   transfer.set_option(CURLOPT_HEADERFUNCTION, &read_header_line);
   transfer.set_option(CURLOPT_HEADERDATA, &header);

@@ -1,5 +1,7 @@
 """An HTTP server on loopback that stands for the services of guests."""
 
+import ssl
+import subprocess
 import threading
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,6 +13,15 @@ ENDLESS_RESPONSES = {
     "/endless-header": (b"HTTP/1.1 200 OK\r\n", b"X-Padding: 0123456789\r\n"),
     "/endless-continue": (b"", b"HTTP/1.1 100 Continue\r\n\r\n"),
     "/endless-body": (b"HTTP/1.1 200 OK\r\n\r\n", b"0123456789" * 100)}
+
+
+def make_certificate(path, address):
+    """Writes a self-signed certificate for `address`, and its key beside it."""
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
+                    "ec_paramgen_curve:P-256", "-nodes", "-subj", f"/CN={path.stem}", "-addext",
+                    f"subjectAltName=IP:{address}", "-keyout", path.with_suffix(".key"),
+                    "-out", path], check=True, capture_output=True)
+    return path
 
 
 class HealthHandler(BaseHTTPRequestHandler):
@@ -36,9 +47,13 @@ class HealthHandler(BaseHTTPRequestHandler):
 class HealthServer(ThreadingHTTPServer):
     request_queue_size = 128
 
-    def __init__(self):
+    def __init__(self, certificate_path=None):
         super().__init__(("127.0.0.1", 0), HealthHandler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.url = f"{'https' if certificate_path else 'http'}://127.0.0.1:{self.server_port}"
+        if certificate_path:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
+            self.socket = context.wrap_socket(self.socket, server_side=True)
         self.statuses = {}  # By path. The default is 503.
         self.requested_paths = []
         self.is_closed = threading.Event()

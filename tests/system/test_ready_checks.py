@@ -9,8 +9,7 @@ from pathlib import Path
 import pytest
 
 from dashboard import open_lab_dashboard
-from health_server import HealthServer
-from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
+from health_server import HealthServer, make_certificate
 from libvirt_guests import add_vm, create_file_guest, wait_for_state
 from placement_helpers import make_vm_group
 from qfence_lab.fleet import make_small_fleet
@@ -260,18 +259,36 @@ def test_more_silent_agents_than_libvirtd_has_workers_delay_no_other_guest(start
     wait_until(lambda: not lab.get_json("/v1/status")["unready_vms"])
 
 
-@mark_slow
-@mark_known_issue("nothing detects a qfence-ready that hangs")
 def test_vm_does_not_stay_ready_while_the_helper_hangs(start_lab, server):
     lab = start_lab(make_small_fleet(3, vm_count=0))
-    server.statuses["/db"] = 200
-    add_stand_in(lab, "db", "--ready-check", f"http:{server.url}/db")
-    wait_for_readiness(lab, "db", "ready")
+    server.statuses |= {"/db": 200, "/web": 200}
+    for name in ("db", "web"):
+        add_stand_in(lab, name, "--ready-check", f"http:{server.url}/{name}", "--wait-ready")
     (pid,) = list_helper_pids(lab, "r1-h1")
     os.kill(pid, signal.SIGSTOP)
-    try:
-        server.statuses["/db"] = 503
-        check_promise(poll_condition(lambda: lab.get_vms()["db"]["readiness"] != "ready", 20))
-    finally:
-        if pid in list_helper_pids(lab, "r1-h1"):
-            os.kill(pid, signal.SIGKILL)
+    server.statuses["/db"] = 503
+    assert "HTTP status 503" in wait_for_readiness(lab, "db", "not_ready")["reason"]
+    assert lab.get_vms()["web"]["readiness"] == "ready"
+    assert read_proc_file(pid, "stat").split()[2:3] in ([], ["Z"])
+
+
+def test_https_check_requires_a_trusted_certificate_for_its_address(start_lab, tmp_path,
+                                                                    monkeypatch):
+    trusted = make_certificate(tmp_path / "trusted.pem", "127.0.0.1")
+    misnamed = make_certificate(tmp_path / "misnamed.pem", "192.0.2.1")
+    unknown = make_certificate(tmp_path / "unknown.pem", "127.0.0.1")
+    bundle = tmp_path / "bundle.pem"
+    bundle.write_text(trusted.read_text() + misnamed.read_text())
+    monkeypatch.setenv("SSL_CERT_FILE", str(bundle))
+    lab = start_lab(make_small_fleet(3, vm_count=0))
+    with (HealthServer(trusted) as trusted_server, HealthServer(misnamed) as misnamed_server,
+          HealthServer(unknown) as unknown_server):
+        for name, server in (("trusted", trusted_server), ("misnamed", misnamed_server),
+                             ("unknown", unknown_server)):
+            server.statuses["/"] = 200
+            add_stand_in(lab, name, "--wait")
+            run_cli(lab, "vm", "set", name, "--ready-check", f"{server.url}/")
+        wait_for_readiness(lab, "trusted", "ready")
+        assert "subject name" in wait_for_readiness(lab, "misnamed", "not_ready")["reason"]
+        assert "certificate" in wait_for_readiness(lab, "unknown", "not_ready")["reason"]
+        assert not misnamed_server.requested_paths + unknown_server.requested_paths

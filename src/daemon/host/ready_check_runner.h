@@ -21,16 +21,21 @@ class ReadyCheckRunner {
   // Call take_verdicts() whenever it is readable.
   int get_poll_descriptor() const { return poller_.get_descriptor(); }
   void send_request(const ready_pb::Request& request);
-  // If the helper has ended, each of its checks gets a verdict with has_helper_ended.
+  // If the helper has ended, or is killed for missing its heartbeats, each of its checks gets a
+  // verdict with has_helper_ended.
   std::vector<ready_pb::Verdict> take_verdicts();
 
  private:
   void start_helper();
   void flush_requests();
+  void stop_helper(const std::string& cause, std::vector<ready_pb::Verdict>& verdicts);
 
   std::vector<std::string> arguments_;
   EventPoller poller_;
   FileDescriptor socket_;
+  FileDescriptor timer_;
+  // Since the helper's last packet. A stall of the daemon or the host counts as one.
+  int silent_tick_count_ = 0;
   std::unique_ptr<HelperProcess> process_;
   std::set<std::uint64_t> check_ids_;
   std::deque<std::string> unsent_packets_;

@@ -86,6 +86,28 @@ TEST_F(ReadinessStateTest, ABootThatTimesOutKeepsRunningAndMayStillEnd) {
   EXPECT_THAT(*get_vm("db").boot_durations_ms, ElementsAre(65'000));
 }
 
+TEST_F(ReadinessStateTest, TheTimeoutDoesNotRunDuringThrottles) {
+  start_vm("db", "r1-h1", 1024, fmt::format("{} ready_timeout_ms: 5000", kCheck));
+  const auto report_throttle = [&](bool is_throttled) {
+    const Vm& vm = get_vm("db");
+    execute(
+        fmt::format("report_guest {{ host: {} vm: {} epoch: {} condition {{ "
+                    "is_boot_throttled: {} }} }}",
+                    vm.host, vm.id, vm.epoch, is_throttled));
+  };
+  for (const std::int64_t throttle_ms : {400'000, 3000}) {
+    advance_time(2000);
+    report_throttle(true);
+    advance_time(throttle_ms);
+    EXPECT_EQ(get_vm_readiness("db"), Readiness::kBooting);
+    report_throttle(false);
+  }
+  advance_time(900);
+  EXPECT_EQ(get_vm_readiness("db"), Readiness::kBooting);
+  advance_time(100);
+  EXPECT_EQ(get_vm_readiness("db"), Readiness::kNotReady);
+}
+
 TEST_F(ReadinessStateTest, AnIncidentDatesEachPhaseOfAVm) {
   start_vm("db", "r1-h1", 1024, fmt::format("{} priority: 900", kCheck));
   fence_host("r1-h1");

@@ -7,6 +7,7 @@
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/guest_texts.h"
 #include "core/state/migration/local_disk_pins.h"
+#include "core/state/readiness/readiness.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -276,9 +277,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& co
       get_mutable_guest_status(changed).clear_is_release_requested();
     }
     cluster_pb::GuestStatus& status = get_mutable_guest_status(changed);
+    record_boot_throttle(changed, status, command.condition().is_boot_throttled(),
+                         transaction.get_time_ms());
     *status.mutable_condition() = command.condition();
-    status.set_was_boot_throttled(status.was_boot_throttled() ||
-                                  command.condition().is_boot_throttled());
     if (command.has_snapshot_metadata()) {
       status.set_snapshot_metadata(command.snapshot_metadata());
     }

@@ -1,5 +1,7 @@
 #include "core/state/readiness/readiness.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/readiness/ready_check.h"
@@ -7,6 +9,8 @@
 
 namespace qfence {
 namespace {
+
+constexpr std::int64_t kSuspendedTimeoutMs = to_milliseconds(24h * 365);
 
 void reset_readiness(Vm& vm, Readiness readiness, std::int64_t since_ms) {
   vm.readiness = readiness;
@@ -57,7 +61,19 @@ std::string_view get_readiness_name(Readiness readiness) {
 
 std::int64_t get_ready_deadline_ms(const Vm& vm) {
   return vm.readiness_since_ms + get_ready_timeout_ms(*vm.spec) +
-         (get_guest_status(vm).was_boot_throttled() ? kBootAdmissionDeadlineMs : 0);
+         (get_guest_status(vm).condition().is_boot_throttled() ? kSuspendedTimeoutMs : 0);
+}
+
+// Vm::readiness_since_ms advances by the length of each throttle, and outlasts a live migration.
+void record_boot_throttle(Vm& vm, cluster_pb::GuestStatus& status, bool is_throttled,
+                          std::int64_t now_ms) {
+  if (is_throttled && !status.condition().is_boot_throttled()) {
+    status.set_was_boot_throttled(true);
+    status.set_boot_throttle_time_ms(now_ms);
+  } else if (!is_throttled && status.condition().is_boot_throttled() && vm.is_boot_timed) {
+    vm.readiness_since_ms +=
+        now_ms - std::clamp(status.boot_throttle_time_ms(), vm.readiness_since_ms, now_ms);
+  }
 }
 
 Readiness get_readiness(const Vm& vm, std::int64_t now_ms) {

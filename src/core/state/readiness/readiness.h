@@ -25,10 +25,15 @@ inline bool is_guest_running(const Vm& vm) {
 
 // "unknown", "booting", "ready" or "not_ready".
 std::string_view get_readiness_name(Readiness readiness);
-// The cluster time at which a VM that is not ready has used up its ready_timeout_ms.
+// The cluster time at which a VM that is not ready has used up its ready_timeout_ms. That
+// does not run during a throttle of boot admission, so the result is then far in the future.
 std::int64_t get_ready_deadline_ms(const Vm& vm);
 // Vm::readiness, except that kBooting ends at the deadline also without a report.
 Readiness get_readiness(const Vm& vm, std::int64_t now_ms);
+
+// Call it before status.condition gets the reported is_throttled.
+void record_boot_throttle(Vm& vm, cluster_pb::GuestStatus& status, bool is_throttled,
+                          std::int64_t now_ms);
 
 // For the current instance and check. An empty `failure` reports that the VM is ready.
 cluster_pb::Command make_readiness_report(const Vm& vm, const std::string& failure);
