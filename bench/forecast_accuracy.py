@@ -2,7 +2,8 @@
 PYTHONPATH=lab python3 bench/forecast_accuracy.py OUTPUT_DIRECTORY SEED...
 
 Each fleet loses one rack, gets it back, and loses another rack or host. One Markdown row is printed
-for each loss. Exits with status 1 if a predicted p99 is off by more than 20%.
+for each loss. Exits with status 1 if a predicted p99 that is not marked as unmeasured is off by
+more than 20%.
 """
 
 import argparse
@@ -82,8 +83,9 @@ def wait_for_quiescence(lab: LiveLab) -> None:
     wait_until(is_quiescent, TIMEOUT_S)
 
 
-def measure_loss(lab: LiveLab, selector: str, incident_id: int) -> dict[str, tuple[int, int]]:
-    """Returns the predicted and the measured ready_ms of each VM."""
+def measure_loss(lab: LiveLab, selector: str,
+                 incident_id: int) -> tuple[list[tuple[int, int]], bool]:
+    """Returns each VM's predicted and measured ready_ms, and whether all had a measured basis."""
     wait_for_quiescence(lab)
     plan = lab.send_request("POST", "/v1/plan", {"fail": [selector]}).parse_body()
     lab.inject("crash", hosts=[selector])
@@ -94,12 +96,12 @@ def measure_loss(lab: LiveLab, selector: str, incident_id: int) -> dict[str, tup
     measured_ms = {vm["vm"]: vm["ready_ms"]
                    for vm in lab.get_json(f"/v1/incidents/{incident_id}")["vms"]}
     lab.inject("restart", hosts=[selector])
-    return {row["vm"]: (row["predicted_ready_ms"], measured_ms[row["vm"]])
-            for row in plan["placements"]}
+    return ([(row["predicted_ready_ms"], measured_ms[row["vm"]]) for row in plan["placements"]],
+            all(row["basis"] == "measured" for row in plan["placements"]))
 
 
 def measure_fleet(seed: int, hosts_per_rack: int | None, directory: Path) -> Iterator[float]:
-    """Prints a row, and yields the relative error of the p99, for each loss."""
+    """Prints a row for each loss, and yields the relative error of each measured p99."""
     document, features = make_random_fleet(seed, hosts_per_rack)
     generator = random.Random(seed)
     first_rack, second_rack = generator.sample(RACKS, 2)
@@ -108,14 +110,16 @@ def measure_fleet(seed: int, hosts_per_rack: int | None, directory: Path) -> Ite
     try:
         for incident_id, selector in enumerate(selectors, 1):
             time.sleep(RESTART_GRACE_S if incident_id > 1 else 0)
-            pairs = measure_loss(lab, selector, incident_id).values()
+            pairs, is_measured = measure_loss(lab, selector, incident_id)
             predicted_ms, measured_ms = (compute_p99(list(times)) for times in zip(*pairs))
             error = predicted_ms / measured_ms - 1
             vm_error = statistics.median(abs(left / right - 1) for left, right in pairs)
             print(f"| {seed} | {len(document['hosts'])} | {', '.join(features)} | {incident_id}: "
                   f"{selector} | {len(pairs)} | {predicted_ms / 1000:.1f} | "
-                  f"{measured_ms / 1000:.1f} | {error:+.0%} | {vm_error:.0%} |", flush=True)
-            yield error
+                  f"{measured_ms / 1000:.1f} | {error:+.0%} | {vm_error:.0%} | "
+                  f"{'measured' if is_measured else 'unmeasured'} |", flush=True)
+            if is_measured:
+                yield error
     finally:
         lab.stop()
 
@@ -127,7 +131,7 @@ def main() -> int:
     parser.add_argument("--hosts-per-rack", type=int, help="default: 1 to 3 for each rack")
     arguments = parser.parse_args()
     print("| seed | hosts | features | loss | VMs | predicted p99, s | measured p99, s | error "
-          "| median error of a VM |\n|---|---|---|---|---|---|---|---|---|")
+          "| median error of a VM | basis |\n|---|---|---|---|---|---|---|---|---|---|")
     errors = [error for seed in arguments.seeds for error in measure_fleet(
         seed, arguments.hosts_per_rack, arguments.output_directory)]
     return int(any(abs(error) > MAX_ERROR for error in errors))

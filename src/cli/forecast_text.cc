@@ -14,7 +14,13 @@ std::string format_exact_time(const Json& milliseconds) {
   return fmt::format("{:.1f} s", milliseconds.get<double>() / 1000);
 }
 
-std::string describe_objective(const Json& late_vm_count, const Json& objective_ms) {
+std::string describe_objective(const Json& forecast, const Json& objective_ms) {
+  if (forecast.at("verdict") == "unknown") {
+    return fmt::format("the objective of {} is not confirmed for {}",
+                       format_exact_time(objective_ms),
+                       format_count(forecast.at("unconfirmed_vm_count"), "VM"));
+  }
+  const Json& late_vm_count = forecast.at("late_vm_count");
   return fmt::format("{} would miss the objective of {}",
                      late_vm_count == 0 ? "no VM" : format_count(late_vm_count, "VM"),
                      format_exact_time(objective_ms));
@@ -30,8 +36,9 @@ std::vector<std::string> list_forecast_gaps(const Json& forecast) {
                                 format_count(count, "VM")));
   }
   if (const std::size_t count = forecast.at("unmeasured_storage_vm_count"); count > 0) {
-    lines.push_back(fmt::format("unmeasured storage: assumed to sustain the boots of {}",
-                                format_count(count, "VM")));
+    lines.push_back(
+        fmt::format("unmeasured storage: the boots of {} take longer if they saturate it",
+                    format_count(count, "VM")));
   }
   return lines;
 }
@@ -46,10 +53,9 @@ std::vector<std::string> summarize_fleet_forecast(const Json& forecast) {
   for (const char* name : {"host", "rack"}) {
     const Json& domain = forecast.at(name);
     if (const Json& slowest = domain.at("slowest_vm"); !slowest.is_null()) {
-      lines.push_back(
-          fmt::format("loss of one {}: ready after {}; {}", name,
-                      format_exact_time(slowest.at("predicted_ready_ms")),
-                      describe_objective(domain.at("late_vm_count"), forecast.at("objective_ms"))));
+      lines.push_back(fmt::format("loss of one {}: ready after {}; {}", name,
+                                  format_exact_time(slowest.at("predicted_ready_ms")),
+                                  describe_objective(domain, forecast.at("objective_ms"))));
     }
   }
   std::ranges::move(list_forecast_gaps(forecast), std::back_inserter(lines));
@@ -77,7 +83,7 @@ std::string format_plan_forecast(const Json& forecast) {
                                                   {"TAKES", "duration_ms", format_exact_time},
                                                   {"UNTIL", "end_ms", format_exact_time}}),
       format_exact_time(forecast.at("predicted_ready_ms")),
-      describe_objective(forecast.at("late_vm_count"), forecast.at("objective_ms")));
+      describe_objective(forecast, forecast.at("objective_ms")));
   for (const std::string& line : list_forecast_gaps(forecast)) {
     text += fmt::format("  {}\n", line);
   }

@@ -43,6 +43,13 @@ def test_plan_status_doctor_and_page_name_the_late_vms_before_any_failure(start_
         page.wait_for_text("#plan", "would miss the objective of 12 s")
         assert lab.run_cli("cluster", "set", "recovery_objective_ms=120000").returncode == 0
         page.wait_for_text("#forecast", "no VM would miss the objective of 2 min")
+        # Four boots can saturate a storage, of which nothing is known yet.
+        for name in ("db-2", "db-3"):
+            assert lab.run_cli("vm", "add", name, "--memory-mib", 16, "--vcpus", 1, "--boot-ms", 1,
+                               "--initial-hosts", "r1-h1", "--wait-ready").returncode == 0
+        page.wait_for_text("#forecast", "the objective of 2 min is not confirmed for 4 VMs")
+    assert "is not confirmed for 4 VMs" in lab.run_cli("plan", "--fail", "r1").stdout
+    wait_until(lambda: "their host: unknown" in lab.run_cli("doctor").stdout)
 
 
 def test_report_shows_each_priority_and_the_verdict(start_lab, tmp_path):

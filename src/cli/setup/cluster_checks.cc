@@ -135,7 +135,12 @@ HostCheck check_forecast(const Json& forecast, const std::string& scope) {
                   forecast.at("objective_ms").dump(), scope);
   const Json& late_vms = domain.at("late_vms");
   if (late_vms.empty()) {
-    return {"forecast", true, problem + ": none"};
+    return {"forecast", true,
+            problem + (domain.at("verdict") == "met"
+                           ? ": none"
+                           : fmt::format(": unknown, since the boot or the storage of {} is "
+                                         "unmeasured; a test failover measures it",
+                                         domain.at("unconfirmed_vm_count").dump()))};
   }
   std::vector<std::string> names(domain.at("late_vm_count").get<std::size_t>());
   std::ranges::transform(late_vms, names.begin(), [](const Json& vm) { return vm.at("vm"); });

@@ -1,5 +1,6 @@
 #include "core/forecast/boot_model.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "core/placement/boot_storage.h"
@@ -72,7 +73,15 @@ BootModel::Storage BootModel::measure_storage(std::vector<RecordedBoot> boots) c
   std::vector<TimeSpan> throttled_boots;
   std::ranges::copy_if(boots, std::back_inserter(throttled_boots), &RecordedBoot::was_throttled);
   Storage storage{merge_spans(std::move(throttled_boots))};
-  const std::uint64_t storm_incident_id = measure_latest_storms(boots, storage);
+  // A later storm of clean boots replaces one after a fault only if it was more costly.
+  Storage latest = storage;
+  std::uint64_t storm_incident_id = measure_latest_storms(boots, true, storage);
+  latest.has_storm_after_fault = storage.has_storm_after_fault = storm_incident_id != 0;
+  if (measure_latest_storms(boots, false, latest) == 0 &&
+      latest.total_cost.get_mean_ms() > storage.total_cost.get_mean_ms()) {
+    storage = std::move(latest);
+    storm_incident_id = 0;
+  }
 
   std::map<std::uint64_t, std::vector<TimeSpan>> spans_by_incident;
   std::map<std::uint64_t, double> expected_times_ms;  // Of the incidents after the storm.
@@ -92,6 +101,8 @@ BootModel::Storage BootModel::measure_storage(std::vector<RecordedBoot> boots) c
     for (const BusyPeriod& period : merge_spans(std::move(spans))) {
       busy_ms += static_cast<double>(period.get_length_ms());
     }
+    const double cost_ms = busy_ms / static_cast<double>(boot_count);
+    storage.max_boot_cost_ms = std::min(storage.max_boot_cost_ms.value_or(cost_ms), cost_ms);
     // A later recovery that was faster than expected shows that the storage has been improved.
     if (boot_count >= kConclusiveBootCount && busy_ms < expected_times_ms[incident_id]) {
       storage.cost_factor = std::min(storage.cost_factor, busy_ms / expected_times_ms[incident_id]);
@@ -104,14 +115,15 @@ BootModel::Storage BootModel::measure_storage(std::vector<RecordedBoot> boots) c
 // time since the previous one ended. Each level of dependencies has a storm of its own, so all
 // those of one incident count together.
 std::uint64_t BootModel::measure_latest_storms(const std::vector<RecordedBoot>& boots,
-                                               Storage& storage) const {
+                                               bool needs_fault, Storage& storage) const {
   std::uint64_t incident_id = 0;
   std::vector<std::int64_t> durations_ms;
   for (const BusyPeriod& storm : std::views::reverse(storage.storms)) {
     const std::span storm_boots(
         std::ranges::upper_bound(boots, storm.begin_ms, {}, &RecordedBoot::end_ms),
         std::ranges::upper_bound(boots, storm.end_ms, {}, &RecordedBoot::end_ms));
-    if (std::ssize(storm_boots) < kConclusiveBootCount) {
+    if (std::ssize(storm_boots) < kConclusiveBootCount ||
+        (needs_fault && storm_boots.back().incident_id == 0)) {
       continue;
     }
     if (!durations_ms.empty() &&
@@ -141,8 +153,7 @@ double BootModel::get_storage_ms(const Vm& vm, const Storage& storage) const {
       storage.costs_by_priority.find(state_.get_rule_set().get_effective_priority(vm));
   const StormCost& cost =
       entry != storage.costs_by_priority.end() ? entry->second : storage.total_cost;
-  return storage.cost_factor * static_cast<double>(cost.time_ms) /
-         static_cast<double>(std::max<std::int64_t>(1, cost.boot_count));
+  return storage.cost_factor * cost.get_mean_ms();
 }
 
 // The latest boot, or one after a fault if that was longer, since a guest then replays its logs.
@@ -173,8 +184,19 @@ bool BootModel::is_storage_measured(std::int64_t storage_key, std::int64_t boot_
   const auto storage = storages_.find(storage_key);
   return boot_count < kConclusiveBootCount ||
          (storage != storages_.end() &&
-          (storage->second.total_cost.boot_count > 0 ||
+          (storage->second.has_storm_after_fault ||
            2 * boot_count <= 3 * storage->second.largest_recovery_count));
+}
+
+std::optional<std::int64_t> BootModel::find_max_storage_ms(std::int64_t storage_key,
+                                                           std::int64_t boot_count) const {
+  const auto storage = storages_.find(storage_key);
+  const std::optional<double> cost_ms =
+      storage != storages_.end() ? storage->second.max_boot_cost_ms : std::nullopt;
+  if (!cost_ms) {
+    return std::nullopt;
+  }
+  return std::llround(*cost_ms * static_cast<double>(boot_count));
 }
 
 BootEstimate BootModel::estimate_boot(const Vm& vm) const {

@@ -31,8 +31,12 @@ class BootModel {
   explicit BootModel(const ClusterState& state);  // O(VMs + the VMs of all incidents).
 
   BootEstimate estimate_boot(const Vm& vm) const;
-  // Whether a storm, or a recovery of about that size, has shown how it serves boot_count boots.
+  // Whether a storm after a fault, or a recovery of about that size, has shown how it serves
+  // boot_count boots. Any other storm gives only a lower bound, since a clean boot reads less.
   bool is_storage_measured(std::int64_t storage_key, std::int64_t boot_count) const;
+  // The time for boot_count boots if its best recovery so far had just saturated it.
+  std::optional<std::int64_t> find_max_storage_ms(std::int64_t storage_key,
+                                                  std::int64_t boot_count) const;
 
  private:
   struct RecordedBoot : TimeSpan {
@@ -43,10 +47,17 @@ class BootModel {
   struct StormCost {
     std::int64_t time_ms = 0;
     std::int64_t boot_count = 0;
+
+    double get_mean_ms() const {
+      return static_cast<double>(time_ms) /
+             static_cast<double>(std::max<std::int64_t>(1, boot_count));
+    }
   };
   struct Storage {
     std::vector<BusyPeriod> storms;
     std::int64_t largest_recovery_count = 0;  // The most boots of one incident.
+    std::optional<double> max_boot_cost_ms;
+    bool has_storm_after_fault = false;
     double cost_factor = 1;  // Below 1 if it has become faster since measurement_end_ms.
     // The rest is from its latest conclusive storms.
     std::int64_t measurement_end_ms = 0;
@@ -58,7 +69,7 @@ class BootModel {
   std::map<std::int64_t, std::vector<RecordedBoot>> collect_boots() const;
   Storage measure_storage(std::vector<RecordedBoot> boots) const;
   // `boots` is ascending by end_ms. Returns the incident of those storms, or 0.
-  std::uint64_t measure_latest_storms(const std::vector<RecordedBoot>& boots,
+  std::uint64_t measure_latest_storms(const std::vector<RecordedBoot>& boots, bool needs_fault,
                                       Storage& storage) const;
   double get_storage_ms(const Vm& vm, const Storage& storage) const;
   std::int64_t estimate_duration_ms(const Vm& vm, const Storage& storage) const;

@@ -151,6 +151,10 @@ void RecoveryForecaster::Simulation::mark_unmeasured_storage() {
     const std::optional<std::int64_t> key = restarts_[index].boot.storage_key;
     forecasts_[index].is_storage_unmeasured =
         key && !forecaster_.boot_model_.is_storage_measured(*key, boot_counts[key]);
+    if (key && forecasts_[index].is_storage_unmeasured) {
+      forecasts_[index].max_storage_ms =
+          forecaster_.boot_model_.find_max_storage_ms(*key, boot_counts[key]);
+    }
   }
 }
 
@@ -377,6 +381,21 @@ void RecoveryForecaster::Simulation::end_boot_step(std::size_t index) {
       end_gate(gate, rule_index, index);
     }
   }
+}
+
+// A wait for the storage also delays dependents, so it is added to the last VM's time.
+std::size_t count_unconfirmed_vms(const std::vector<VmForecast>& forecasts,
+                                  std::int64_t objective_ms) {
+  std::int64_t reserve_ms = objective_ms;
+  for (const VmForecast& forecast : forecasts) {
+    reserve_ms = std::min(reserve_ms, objective_ms - forecast.ready_ms);
+  }
+  return std::ranges::count_if(forecasts, [&](const VmForecast& forecast) {
+    return forecast.ready_ms <= objective_ms &&
+           (forecast.basis == BootBasis::kUnmeasured ||
+            (forecast.is_storage_unmeasured &&
+             forecast.max_storage_ms.value_or(INT64_MAX) > reserve_ms));
+  });
 }
 
 RecoveryForecaster::RecoveryForecaster(const ClusterState& state, const HostHealth& health)

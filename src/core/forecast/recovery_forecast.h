@@ -33,7 +33,12 @@ struct VmForecast {
   std::int64_t ready_ms = 0;
   std::optional<std::size_t> dependency_index;  // Of the VM that it waits for longest.
   bool is_storage_unmeasured = false;  // Its storage is only assumed to sustain this many boots.
+  std::optional<std::int64_t> max_storage_ms;  // What that storage can add, if anything bounds it.
 };
+
+// The VMs that are not predicted to be late, but may be, since something is unmeasured.
+std::size_t count_unconfirmed_vms(const std::vector<VmForecast>& forecasts,
+                                  std::int64_t objective_ms);
 
 enum class RecoveryPhase { kFailover, kDrain, kDependency, kThrottle, kLaunch, kBoot, kStorage };
 

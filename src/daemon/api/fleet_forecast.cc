@@ -41,13 +41,18 @@ Loss list_host_restarts(const ClusterState& state, const Host& host) {
 
 void add_loss(const std::string& lost_name, const std::vector<VmForecast>& forecasts,
               std::int64_t objective_ms, DomainForecast& domain) {
+  domain.unconfirmed_vm_count += count_unconfirmed_vms(forecasts, objective_ms);
   for (std::size_t index = 0; index < forecasts.size(); ++index) {
     const VmForecast& forecast = forecasts[index];
     const std::uint32_t priority = forecast.vm->spec->priority();
     const auto make_outlook = [&] {
-      return VmOutlook{
-          forecast.vm->get_name(), priority,       lost_name,
-          forecast.ready_ms,       forecast.basis, describe_critical_path(forecasts, index)};
+      return VmOutlook{forecast.vm->get_name(),
+                       priority,
+                       lost_name,
+                       forecast.ready_ms,
+                       forecast.basis,
+                       forecast.is_storage_unmeasured,
+                       describe_critical_path(forecasts, index)};
     };
     if (!domain.slowest_vm || forecast.ready_ms > domain.slowest_vm->ready_ms) {
       domain.slowest_vm = make_outlook();

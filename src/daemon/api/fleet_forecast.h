@@ -17,6 +17,7 @@ struct VmOutlook {
   std::string lost_name;  // Its host or rack.
   std::int64_t ready_ms = 0;
   BootBasis basis = BootBasis::kMeasured;
+  bool is_storage_unmeasured = false;
   std::string reason;  // The long steps of its critical path.
 };
 
@@ -24,6 +25,7 @@ struct DomainForecast {
   std::optional<VmOutlook> slowest_vm;  // Empty if no such loss would restart a VM.
   std::size_t unmeasured_storage_vm_count = 0;
   std::size_t late_vm_count = 0;
+  std::size_t unconfirmed_vm_count = 0;
   std::vector<VmOutlook> late_vms;  // The first few, by priority and then by time, descending.
 };
 

@@ -9,9 +9,18 @@
 namespace qfence {
 namespace {
 
-std::string_view get_basis_name(BootBasis basis) {
+std::string_view get_basis_name(BootBasis basis, bool is_storage_unmeasured) {
   constexpr std::array kNames{"measured", "unmeasured", "unchecked"};
-  return kNames.at(static_cast<std::size_t>(basis));
+  return basis == BootBasis::kMeasured && is_storage_unmeasured
+             ? "unmeasured_storage"
+             : kNames.at(static_cast<std::size_t>(basis));
+}
+
+std::string_view get_verdict_name(std::size_t late_vm_count, std::size_t unconfirmed_vm_count) {
+  if (late_vm_count > 0) {
+    return "missed";
+  }
+  return unconfirmed_vm_count > 0 ? "unknown" : "met";
 }
 
 Json encode_outlook(const VmOutlook& outlook) {
@@ -19,13 +28,15 @@ Json encode_outlook(const VmOutlook& outlook) {
           {"priority", outlook.priority},
           {"lost", outlook.lost_name},
           {"predicted_ready_ms", outlook.ready_ms},
-          {"basis", get_basis_name(outlook.basis)},
+          {"basis", get_basis_name(outlook.basis, outlook.is_storage_unmeasured)},
           {"reason", outlook.reason}};
 }
 
 Json encode_domain_forecast(const DomainForecast& domain) {
   return {{"slowest_vm", domain.slowest_vm ? encode_outlook(*domain.slowest_vm) : Json()},
+          {"verdict", get_verdict_name(domain.late_vm_count, domain.unconfirmed_vm_count)},
           {"late_vm_count", domain.late_vm_count},
+          {"unconfirmed_vm_count", domain.unconfirmed_vm_count},
           {"late_vms", encode_array(domain.late_vms, encode_outlook)}};
 }
 
@@ -79,7 +90,7 @@ void PlanForecast::add_vm_fields(VmId vm, Json& row) const {
   const VmForecast& forecast = forecasts_[entry->second];
   row["predicted_running_ms"] = forecast.running_ms;
   row["predicted_ready_ms"] = forecast.ready_ms;
-  row["basis"] = get_basis_name(forecast.basis);
+  row["basis"] = get_basis_name(forecast.basis, forecast.is_storage_unmeasured);
   if (forecast.ready_ms > objective_ms_) {
     row["late_reason"] = describe_critical_path(forecasts_, entry->second);
   }
@@ -93,12 +104,14 @@ Json PlanForecast::encode_summary() const {
   const auto count_vms = [&](BootBasis basis) {
     return std::ranges::count(forecasts_, basis, &VmForecast::basis);
   };
+  const std::size_t late_count = std::ranges::count_if(
+      forecasts_, [&](const VmForecast& forecast) { return forecast.ready_ms > objective_ms_; });
+  const std::size_t unconfirmed_count = count_unconfirmed_vms(forecasts_, objective_ms_);
   return {{"objective_ms", objective_ms_},
           {"predicted_ready_ms", last->ready_ms},
-          {"late_vm_count", std::ranges::count_if(forecasts_,
-                                                  [&](const VmForecast& forecast) {
-                                                    return forecast.ready_ms > objective_ms_;
-                                                  })},
+          {"verdict", get_verdict_name(late_count, unconfirmed_count)},
+          {"late_vm_count", late_count},
+          {"unconfirmed_vm_count", unconfirmed_count},
           {"unmeasured_vm_count", count_vms(BootBasis::kUnmeasured)},
           {"unchecked_vm_count", count_vms(BootBasis::kUnchecked)},
           {"unmeasured_storage_vm_count",

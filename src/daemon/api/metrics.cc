@@ -301,6 +301,9 @@ void add_forecast_metrics(const FleetForecast& forecast, MetricSet& metrics) {
     metrics.add_sample("forecast_late_vms",
                        "VMs that would miss the objective after the loss of their host or rack.",
                        domain->late_vm_count, {{"domain", name}});
+    metrics.add_sample("forecast_unconfirmed_vms",
+                       "Further VMs that may miss it, since their boot or storage is unmeasured.",
+                       domain->unconfirmed_vm_count, {{"domain", name}});
     add_ready_time(name, domain->slowest_vm ? domain->slowest_vm->ready_ms : 0);
   }
 }

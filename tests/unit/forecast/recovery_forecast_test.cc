@@ -169,6 +169,47 @@ TEST_F(RecoveryForecastTest, StormScalesWithTheNumberOfBoots) {
   EXPECT_THAT(describe_path("web-1"), testing::Contains("web-1 storage 20500"));
 }
 
+TEST_F(RecoveryForecastTest, SmallRecoveryBoundsAnUnmeasuredStorage) {
+  boot_vm("web-0", 1000);
+  fence_host("r1-h1");
+  settle();
+  advance_time(2000);
+  join_host("r1-h1");
+  for (const char* name : {"web-1", "web-2", "web-3", "web-4"}) {
+    start_vm(name, "r1-h1", 64, kCheck);
+    report_readiness(name);
+  }
+  EXPECT_EQ(count_unconfirmed_vms(forecast_restarts(), 120'000), 5U);
+  report_readiness("web-0");
+  const std::vector<VmForecast> forecasts = forecast_restarts();
+  ASSERT_EQ(forecasts.front().max_storage_ms, 5 * 2000);
+  EXPECT_EQ(count_unconfirmed_vms(forecasts, kReleaseMs + 2000 + 10'000), 0U);
+  EXPECT_EQ(count_unconfirmed_vms(forecasts, kReleaseMs + 2000 + 9999), 5U);
+}
+
+TEST_F(RecoveryForecastTest, StormOfCleanBootsIsOnlyALowerBound) {
+  const std::vector<std::string> names{"new-1", "new-2", "new-3", "new-4"};
+  const auto add_vms_in_storm = [&](const std::string& suffix) {
+    for (const std::string& name : names) {
+      start_vm(name + suffix, "r2-h1", 64, kCheck);
+      report_throttle(name + suffix);
+    }
+    for (const std::string& name : names) {
+      advance_time(100);
+      report_readiness(name + suffix);
+    }
+    advance_time(1000);
+  };
+  add_vms_in_storm("a");
+  EXPECT_EQ(forecast_ready_times().at("new-1a"), 400);
+  EXPECT_EQ(count_unconfirmed_vms(forecast_restarts(), 120'000), 4U);
+  recover_in_storm();
+  advance_time(1000);
+  add_vms_in_storm("b");
+  EXPECT_EQ(forecast_ready_times({"db-1", "web-1"}).at("web-1"), 5000);
+  EXPECT_EQ(count_unconfirmed_vms(forecast_restarts(), 120'000), 0U);
+}
+
 TEST_F(RecoveryForecastTest, FasterRecoveryReplacesAnEarlierStorm) {
   recover_in_storm();
   join_host("r1-h1");

@@ -8,34 +8,36 @@ const PHASE_LABELS = {
   launch: 'launch', boot: 'boot', storage: 'wait for saturated storage',
 };
 
-const describeObjective = (lateCount, objectiveMs) =>
-  `${lateCount === 0 ? 'no VM' : formatQuantity(lateCount, 'VM')} would miss the objective of ${formatDuration(objectiveMs)}`;
+const describeObjective = ({ verdict, late_vm_count: lateCount, unconfirmed_vm_count: unconfirmedCount }, objectiveMs) => (verdict === 'unknown'
+  ? `the objective of ${formatDuration(objectiveMs)} is not confirmed for ${formatQuantity(unconfirmedCount, 'VM')}`
+  : `${lateCount === 0 ? 'no VM' : formatQuantity(lateCount, 'VM')} would miss the objective of ${formatDuration(objectiveMs)}`);
 
 const createGaps = ({ unmeasured_vm_count: unmeasured, unchecked_vm_count: unchecked, unmeasured_storage_vm_count: assumed }) => [
   unmeasured > 0 && createElement('p', { className: 'muted' }, `Unmeasured: ${formatQuantity(unmeasured, 'VM')} without a timed boot.`),
   unchecked > 0 && createElement('p', { className: 'muted' }, `Unchecked: ${formatQuantity(unchecked, 'VM')} without a ready check, counted until running.`),
-  assumed > 0 && createElement('p', { className: 'muted' }, `Unmeasured storage: assumed to sustain the boots of ${formatQuantity(assumed, 'VM')}.`),
+  assumed > 0 && createElement('p', { className: 'muted' }, `Unmeasured storage: the boots of ${formatQuantity(assumed, 'VM')} take longer if they saturate it.`),
 ];
 
 export function createReadyCell({ predicted_ready_ms: readyMs, basis, late_reason: lateReason }) {
   return readyMs === undefined ? '–'
-    : [createText(lateReason ? 'bad' : '', formatDuration(readyMs)), basis !== 'measured' && createDetail(basis), createDetail(lateReason)];
+    : [createText(lateReason ? 'bad' : '', formatDuration(readyMs)), basis !== 'measured' && createDetail(basis.replace('_', ' ')), createDetail(lateReason)];
 }
 
 export function createPlanForecast(forecast) {
   return !forecast ? [] : [
-    createBanner(forecast.late_vm_count > 0 ? 'warning' : 'good',
-      `Ready after ${formatDuration(forecast.predicted_ready_ms)}; ${describeObjective(forecast.late_vm_count, forecast.objective_ms)}`),
+    createBanner(forecast.verdict === 'met' ? 'good' : 'warning',
+      `Ready after ${formatDuration(forecast.predicted_ready_ms)}; ${describeObjective(forecast, forecast.objective_ms)}`),
     createTable(['Critical path', 'VM', 'Takes', 'Until'], forecast.critical_path.map((step) =>
       [PHASE_LABELS[step.phase], step.vm, formatDuration(step.duration_ms), formatDuration(step.end_ms)])),
     ...createGaps(forecast),
   ];
 }
 
-function createDomainForecast(domain, { slowest_vm: slowest, late_vm_count: lateCount, late_vms: lateVms }, objectiveMs) {
+function createDomainForecast(domain, forecast, objectiveMs) {
+  const { slowest_vm: slowest, late_vm_count: lateCount, late_vms: lateVms } = forecast;
   return !slowest ? [] : [
-    createBanner(lateCount > 0 ? 'warning' : 'good',
-      `Loss of one ${domain}: ready after ${formatDuration(slowest.predicted_ready_ms)}; ${describeObjective(lateCount, objectiveMs)}`),
+    createBanner(forecast.verdict === 'met' ? 'good' : 'warning',
+      `Loss of one ${domain}: ready after ${formatDuration(slowest.predicted_ready_ms)}; ${describeObjective(forecast, objectiveMs)}`),
     createScrollingTable([lateCount > 0 ? 'Late VM' : 'Slowest VM', 'Without', 'Ready after'], (lateCount > 0 ? lateVms : [slowest]).map((vm) =>
       [[vm.vm, createDetail(vm.reason)], vm.lost, createReadyCell(vm)])),
   ];
