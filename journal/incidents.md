@@ -19,8 +19,18 @@ together. Durations are cluster time; one wall time anchors an incident's timest
 - **An event log file** on the leader was rejected: it is split at each change of leader, and the leader's rack is the headline case.
 - **Grouping** by half a lease from the first revocation. The old rule, a gap of two leases, could chain without end.
 
+## Outages without a fence
+
+A VM that restarts for a drain, a shutdown, lost storage or a lost service link gets a row in a `HostFailure` of that kind, from the one place that every change of a VM passes.
+So the times, the verdict and the report needed no second implementation.
+
+- **Each row has its own start,** since a drain can stop its VMs minutes apart. A record takes rows while one of them is unfinished, for at most two minutes, and is sent to the webhook after that.
+- **Planned ones are invisible to decisions and alerts.** Counting them like faults would have suspended each drain behind its own queued VMs, and paged for every maintenance.
+- **A rolling maintenance is one incident.** One for each host would evict every real incident in a roll of 100 hosts.
+- A second log for planned outages was rejected: a host that fails during its drain would then have VMs in two unrelated records.
+
 ## Limits
 
 Cluster time does not advance without a leader, so the downtime of a power loss of every host is a lower bound. Downtime ends when the
-disk is opened, not at the guest's first write. VMs that move because their host lost storage are in no incident. While a replica may
+disk is opened, not at the guest's first write. A guest that hangs on its storage and never moves is in no incident. While a replica may
 run 0.4.0 nothing is recorded, and only the counts of VMs that are still down are shown.

@@ -55,6 +55,7 @@ std::string describe_estimates(const Json& incidents) {
 std::string format_incidents(const Json& incidents) {
   return format_table(incidents, {{"ID", "id"},
                                   {"FAULT", "fault_time_ms", format_time},
+                                  {"KIND", "kind"},
                                   {"HOSTS", "host_count"},
                                   {"RACKS", "racks"},
                                   {"VMS", "vm_count"},
@@ -127,7 +128,7 @@ Status list_incidents(Invocation& invocation) {
       [](const Json& response) { return format_incidents(response.at("incidents")); }, "incidents",
       {"id", "fault_time_ms", "host_count", "racks", "vm_count", "recovered_count", "down_count",
        "withdrawn_count", "max_downtime_ms", "first_host", "reason", "is_estimate", "running_ms",
-       "ready_ms"});
+       "ready_ms", "kind"});
 }
 
 std::string get_incident_target(const Invocation& invocation) {

@@ -40,7 +40,7 @@ struct ReportPhase {
   const char* description;
 };
 constexpr std::array<ReportPhase, 4> kReportPhases{
-    {{"failover", "released_ms", "Failover: the old copy is fenced"},
+    {{"failover", "released_ms", "Failover: the old copy is fenced or stopped"},
      {"wait", "started_ms", "Wait: drain, capacity, dependencies"},
      {"launch", "running_ms", "Launch: until it runs"},
      {"boot", "ready_ms", "Boot: until its check passes"}}};
@@ -112,6 +112,19 @@ Json compute_group_time(const VmGroup& vms, const char* key, double fraction) {
   std::ranges::sort(times_ms);
   const auto count = static_cast<std::size_t>(std::ceil(fraction * expected_count));
   return count == 0 || count > times_ms.size() ? Json() : Json(times_ms[count - 1]);
+}
+
+// What the hosts did, and from when the times count.
+std::pair<const char*, const char*> describe_kind(const Json& incident) {
+  if (incident.value("is_planned", false)) {
+    return {incident.at("kind") == "drain" ? "began a planned drain" : "began a planned shutdown",
+            "the request to stop the VM"};
+  }
+  const std::string kind = incident.value("kind", "fence");
+  if (kind == "fence") {
+    return {"failed", "the last lease renewal of the VM's host"};
+  }
+  return {kind == "storage_loss" ? "lost storage" : "lost a service link", "that loss"};
 }
 
 class IncidentReport {
@@ -353,18 +366,19 @@ std::string IncidentReport::render_document() const {
   const std::string title =
       fmt::format("Incident {} of cluster {}", escape_html(incident_.at("id")),
                   escape_html(response_.at("cluster_name")));
+  const auto [event, origin] = describe_kind(incident_);
   std::string html = fmt::format(
       "<!doctype html>\n<html lang='en'><meta charset='utf-8'>\n"
       "<meta name='viewport' content='width=device-width, initial-scale=1'>\n"
       "<meta http-equiv='Content-Security-Policy' content=\"default-src 'none'; style-src "
       "'unsafe-inline'\">\n<title>{0}</title><style>{1}</style>\n<h1>{0}</h1>\n"
-      "<p class='note'>{2} failed at {3}. Each time counts from the last lease renewal of the VM's "
-      "host. This is the record at {4}, revision {5}{6}.</p>\n{7}",
+      "<p class='note'>{2} {8} at {3}. Each time counts from {9}. This is the record at {4}, "
+      "revision {5}{6}.</p>\n{7}",
       title, kReportStyle, format_count(incident_.at("host_count"), "host"),
       format_utc_time(incident_.at("fault_time_ms")), format_utc_time(response_.at("time_ms")),
       escape_html(response_.at("revision")),
       response_.at("stale") == true ? ", <b>which no majority has confirmed as current</b>" : "",
-      render_verdict());
+      render_verdict(), event, origin);
   if (!vms_.empty()) {
     html += fmt::format(
         "<h2>Phases</h2><p class='note'>The slowest VM of each priority.</p>\n{}{}"

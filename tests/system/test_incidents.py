@@ -4,9 +4,11 @@ import csv
 import ctypes
 import json
 
+from dashboard import open_lab_dashboard
 from placement_helpers import list_followers, make_vm_group
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
+from webhook_receiver import WebhookReceiver
 
 PTRACE_SEIZE = 0x4206
 PTRACE_INTERRUPT = 0x4207
@@ -40,6 +42,41 @@ def test_incident_names_the_vm_that_is_not_back(start_lab):
     [incident] = json.loads(lab.run_cli("incident", "list", "--json").stdout)["incidents"]
     assert (incident["down_count"], incident["withdrawn_count"]) == (0, 1)
     assert lab.get_json("/v1/status")["down_vms"] == []
+
+
+def test_drain_and_shutdown_are_one_planned_incident_and_lost_storage_another(start_lab, tmp_path):
+    lab = start_lab(make_small_fleet(5) | {"vms": [
+        make_vm_group("web", 2, 1) | {"initial_hosts": ["r1-h1"]}]})
+
+    def wait_for_interruption(kind):
+        return wait_until(lambda: [event for event in receiver.list_events("vms_interrupted")
+                                   if event["kind"] == kind], description=f"a {kind} event")[0]
+    with WebhookReceiver() as receiver:
+        assert lab.run_cli("webhook", "set", receiver.url).returncode == 0
+        assert lab.run_cli("host", "drain", "r1-h1", "--wait").returncode == 0
+        event = wait_for_interruption("drain")
+        assert (event["hosts"], event["is_planned"], event["incident"]) == (["r1-h1"], True, 1)
+        assert lab.get_json("/v1/status")["recovery"]["recovered"] == 0
+        lab.inject("shutdown", hosts=[lab.get_vms()["web-1"]["host"]])
+        assert wait_for_interruption("shutdown")["incident"] == 1
+        lab.inject("partition", hosts=[lab.get_vms("r1-h1")["web-1"]["host"]], peers=[],
+                   storage=True)
+        event = wait_for_interruption("storage_loss")
+        assert (event["is_planned"], event["incident"]) == (False, 2)
+        assert not receiver.list_events("hosts_fenced")
+    incident = lab.get_json("/v1/incidents/1", "r1-h1")
+    assert [(host["kind"], host["revoked_time_ms"]) for host in incident["hosts"]] == [
+        ("drain", None), ("shutdown", None)]
+    assert {vm["outcome"] for vm in incident["vms"]} == {"recovered"}
+    assert "storage_loss" in lab.run_cli("incident", "list").stdout
+    metrics = lab.send_request("GET", "/metrics", via="r1-h1").content.decode().splitlines()
+    assert {"qfence_incidents_total 1", "qfence_planned_incidents_total 1"} <= set(metrics)
+    report_path = tmp_path / "report.html"
+    assert lab.run_cli("incident", "report", "1", "--output", report_path).returncode == 0
+    assert "2 hosts began a planned drain" in report_path.read_text()
+    with open_lab_dashboard(lab, "r1-h1") as page:
+        page.wait_for_text("#incidents", "drain, planned")
+        page.wait_for_text("#incidents", "storage loss")
 
 
 def test_daemon_with_a_hung_main_thread_reports_it_and_restarts(start_lab):

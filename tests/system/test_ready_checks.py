@@ -10,6 +10,7 @@ import pytest
 
 from dashboard import open_lab_dashboard
 from health_server import HealthServer, make_certificate
+from known_issue import mark_slow
 from libvirt_guests import add_vm, create_file_guest, wait_for_state
 from placement_helpers import make_vm_group
 from qfence_lab.fleet import make_small_fleet

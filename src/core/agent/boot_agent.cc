@@ -34,9 +34,11 @@ bool may_be_booting(const Vm& vm) {
 Duration compute_deadline_age(const ClusterState& state, const Vm& vm) {
   std::int64_t origin_ms = vm.running_since_ms;
   for (const HostFailurePointer& failure : state.get_data().incidents.get_failures()) {
-    if (failure->fault_time_ms() + kBootAdmissionDeadlineMs > vm.running_since_ms &&
-        find_row(*failure, vm.id) >= 0) {
-      origin_ms = std::min(origin_ms, failure->fault_time_ms());
+    if (const int index = is_planned(*failure) ? -1 : find_row(*failure, vm.id); index >= 0) {
+      const std::int64_t fault_ms = get_fault_time_ms(*failure, failure->vms(index));
+      if (fault_ms + kBootAdmissionDeadlineMs > vm.running_since_ms) {
+        origin_ms = std::min(origin_ms, fault_ms);
+      }
     }
   }
   return from_milliseconds(origin_ms + kBootAdmissionDeadlineMs - vm.running_since_ms);

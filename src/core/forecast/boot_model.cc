@@ -49,7 +49,8 @@ std::map<std::int64_t, std::vector<BootModel::RecordedBoot>> BootModel::collect_
   for (const HostFailurePointer& failure : state_.get_data().incidents.get_failures()) {
     for (const cluster_pb::AffectedVm& row : failure->vms()) {
       const Vm* vm = state_.find_vm(VmId(row.id()));
-      if (vm != nullptr && row.has_ready_time_ms() && row.ready_time_ms() > row.end_time_ms()) {
+      if (vm != nullptr && !is_planned(*failure) && row.has_ready_time_ms() &&
+          row.ready_time_ms() > row.end_time_ms()) {
         add_boot({{row.end_time_ms(), row.ready_time_ms()},
                   vm,
                   row.was_boot_throttled(),

@@ -7,11 +7,13 @@ namespace {
 
 using cluster_pb::PlanAction;
 
-bool awaits_recovery(const Vm& vm) { return vm.state == VmState::kQueued && vm.failure_id != 0; }
+bool awaits_recovery(const ClusterState& state, const Vm& vm) {
+  return vm.state == VmState::kQueued && state.get_data().incidents.is_down_after_fault(vm);
+}
 
 bool is_any_recovery_queued(const ClusterState& state) {
   return std::ranges::any_of(state.list_vm_ids(VmState::kQueued),
-                             [&](VmId id) { return awaits_recovery(*state.find_vm(id)); });
+                             [&](VmId id) { return awaits_recovery(state, *state.find_vm(id)); });
 }
 
 bool has_unfinished_drain(const Host& host) {
@@ -21,7 +23,7 @@ bool has_unfinished_drain(const Host& host) {
 std::size_t count_recovered_vms(const ClusterState& state, const Plan& plan) {
   return std::ranges::count_if(plan.commands, [&](const cluster_pb::Command& command) {
     return command.plan_action().host() != 0 &&
-           awaits_recovery(*state.find_vm(VmId(command.plan_action().vm())));
+           awaits_recovery(state, *state.find_vm(VmId(command.plan_action().vm())));
   });
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/lease/timers.h"
+#include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/readiness/readiness.h"
 #include "core/state/transaction.h"
@@ -16,8 +17,82 @@ using cluster_pb::HostFailure;
 
 namespace {
 
+constexpr std::int64_t kMaxOpenTimeMs = 120'000;
+// The planned outages of a rolling maintenance form one incident, up to these limits.
+constexpr std::int64_t kPlannedGroupingGapMs = 600'000;
+constexpr std::size_t kMaxPlannedFailureCount = 200;
+
+struct OutageCause {
+  HostFailure::Kind kind;
+  const char* reason;
+  std::int64_t time_ms;  // At which the VM's service was lost.
+};
+
+std::optional<OutageCause> classify_outage(const ClusterState& state, const Vm& vm,
+                                           const Host& host) {
+  const std::int64_t now_ms = state.get_cluster_time_ms();
+  switch (vm.cause) {
+    case VmCause::kHostDrained:
+      return {{HostFailure::DRAIN, "it is drained", now_ms}};
+    case VmCause::kReturned:
+      return {{HostFailure::DRAIN, "VMs return from it to their original hosts", now_ms}};
+    case VmCause::kHostLeaving:
+      return {{HostFailure::SHUTDOWN, "it shuts down", now_ms}};
+    case VmCause::kServiceLinkLost:
+      return {{HostFailure::SERVICE_LINK_LOSS, "it lost a service link",
+               now_ms - state.get_settings().service_link_timeout_ms()}};
+    case VmCause::kStorageLost:
+    case VmCause::kStorageUnavailable:
+      return {{HostFailure::STORAGE_LOSS, "it lost its storage",
+               find_storage_loss_ms(state, vm, host).value_or(now_ms)}};
+    default:
+      return std::nullopt;
+  }
+}
+
+HostFailure make_failure(const ClusterState& state, const Host& host, const std::string& reason,
+                         std::int64_t time_since_fault_ms) {
+  HostFailure failure;
+  failure.set_host(host.get_name());
+  failure.set_rack(host.spec->rack());
+  failure.set_incarnation(host.incarnation.get_value());
+  failure.set_reason(reason);
+  failure.set_revoked_time_ms(state.get_cluster_time_ms());
+  failure.set_fault_time_ms(state.get_cluster_time_ms() - time_since_fault_ms);
+  failure.set_fault_wall_time_ms(state.get_wall_time_ms() - time_since_fault_ms);
+  if (state.has_feature_version(3)) {
+    failure.set_recovery_objective_ms(get_recovery_objective_ms(state.get_settings()));
+  }
+  return failure;
+}
+
+AffectedVm& insert_row(const ClusterState& state, const Vm& vm, HostFailure& failure) {
+  AffectedVm& row = *failure.add_vms();
+  row.set_id(vm.id.get_value());
+  row.set_name(vm.get_name());
+  row.set_previous_failure_id(vm.failure_id);
+  if (state.has_feature_version(3)) {
+    row.set_priority(vm.spec->priority());
+  }
+  for (int index = failure.vms_size() - 1; index > 0 && failure.vms(index - 1).id() > row.id();
+       --index) {
+    failure.mutable_vms()->SwapElements(index - 1, index);
+  }
+  return row;
+}
+
+// The revocations of hosts that fail together are at most half a lease apart, unless only some are
+// on the short lease.
+std::uint64_t append_failure(Transaction& transaction, HostFailure failure) {
+  const ClusterState& state = transaction.get_state();
+  return transaction.get_data().incidents.add_failure(
+      std::move(failure), state.get_settings().lease_ms() / 2, state.has_feature_version(3));
+}
+
+bool is_withdrawn(const Vm& vm) { return !vm.is_enabled || vm.is_stopped_with_cluster(); }
+
 AffectedVm::Service classify_service(const Vm& vm) {
-  if (!vm.is_enabled) {
+  if (is_withdrawn(vm)) {
     return AffectedVm::DISABLED;
   }
   if (!has_readiness(*vm.spec)) {
@@ -40,20 +115,33 @@ int find_row(const HostFailure& failure, VmId vm) {
 
 std::uint64_t IncidentLog::add_failure(HostFailure failure, std::int64_t grouping_window_ms,
                                        bool compares_faults) {
-  failure.set_id(1);
-  failure.set_incident_id(1);
-  if (!failures_->empty()) {
-    const HostFailure& first = *list_incidents().back().front();
-    const bool is_grouped =
-        failure.revoked_time_ms() - first.revoked_time_ms() <= grouping_window_ms ||
-        (compares_faults &&
-         std::abs(failure.fault_time_ms() - first.fault_time_ms()) <= grouping_window_ms);
-    failure.set_id(failures_->back()->id() + 1);
-    failure.set_incident_id(first.incident_id() + (is_grouped ? 0 : 1));
-  }
+  const HostFailure& last =
+      failures_->empty() ? HostFailure::default_instance() : *failures_->back();
+  const bool is_new = !continues_latest_incident(failure, grouping_window_ms, compares_faults);
+  failure.set_id(last.id() + 1);
+  failure.set_incident_id(last.incident_id() + (is_new ? 1 : 0));
+  failure.set_planned_incident_count(last.planned_incident_count() +
+                                     (is_new && is_planned(failure) ? 1 : 0));
   failures_.get_mutable().emplace_back().get_mutable() = std::move(failure);
   evict_old_incidents();
   return failures_->back()->id();
+}
+
+bool IncidentLog::continues_latest_incident(const HostFailure& failure,
+                                            std::int64_t grouping_window_ms,
+                                            bool compares_faults) const {
+  if (failures_->empty()) {
+    return false;
+  }
+  const Incident incident = list_incidents().back();
+  const HostFailure& first = *incident.front();
+  if (is_planned(first) || is_planned(failure)) {
+    return is_planned(first) == is_planned(failure) && incident.size() < kMaxPlannedFailureCount &&
+           failure.revoked_time_ms() - incident.back()->revoked_time_ms() <= kPlannedGroupingGapMs;
+  }
+  return failure.revoked_time_ms() - first.revoked_time_ms() <= grouping_window_ms ||
+         (compares_faults &&
+          std::abs(failure.fault_time_ms() - first.fault_time_ms()) <= grouping_window_ms);
 }
 
 void IncidentLog::evict_old_incidents() {
@@ -88,8 +176,19 @@ void IncidentLog::remove_oldest_failures(std::size_t count) {
 const HostFailure* IncidentLog::find_failure(const Host& host, Incarnation incarnation) const {
   for (const HostFailurePointer& failure : std::views::reverse(*failures_)) {
     if (failure->host() == host.get_name() && Incarnation(failure->incarnation()) == incarnation &&
-        !failure->is_host_removed()) {
+        is_fence(*failure) && !failure->is_host_removed()) {
       return &*failure;
+    }
+  }
+  return nullptr;
+}
+
+HostFailure* IncidentLog::find_open_failure(const Host& host, HostFailure::Kind kind,
+                                            std::int64_t now_ms) {
+  for (std::size_t index = failures_->size(); index-- > 0;) {
+    if (const HostFailure& failure = *(*failures_)[index];
+        failure.host() == host.get_name() && failure.kind() == kind) {
+      return is_open(failure, now_ms) ? &failures_.get_mutable()[index].get_mutable() : nullptr;
     }
   }
   return nullptr;
@@ -131,10 +230,16 @@ std::optional<std::int64_t> IncidentLog::find_fault_time_ms(const Vm& vm) const 
   std::optional<std::int64_t> time_ms;
   for (std::uint64_t id = vm.failure_id; const auto position = find_down_row(id, vm.id);) {
     const HostFailure& failure = *(*failures_)[position->first];
-    time_ms = failure.fault_time_ms();
-    id = failure.vms(position->second).previous_failure_id();
+    const AffectedVm& row = failure.vms(position->second);
+    time_ms = is_planned(failure) ? time_ms : get_fault_time_ms(failure, row);
+    id = row.previous_failure_id();
   }
   return time_ms;
+}
+
+bool IncidentLog::is_planned_failure(std::uint64_t id) const {
+  return !failures_->empty() && id >= failures_->front()->id() && id <= failures_->back()->id() &&
+         is_planned(*(*failures_)[id - failures_->front()->id()]);
 }
 
 void IncidentLog::record_outcome(Vm& vm, const Host* recovery_host, const ClusterState& state) {
@@ -216,6 +321,13 @@ std::vector<Incident> IncidentLog::list_incidents() const {
   return incidents;
 }
 
+bool is_open(const HostFailure& failure, std::int64_t now_ms) {
+  return now_ms < failure.revoked_time_ms() + kMaxOpenTimeMs &&
+         std::ranges::any_of(failure.vms(), [](const AffectedVm& row) {
+           return row.outcome() == AffectedVm::DOWN || is_service_pending(row.service());
+         });
+}
+
 bool has_clock_gap(const ClusterState& state, const HostFailure& failure) {
   constexpr std::int64_t kToleranceMs = 2000;
   return state.get_wall_time_ms() - failure.fault_wall_time_ms() >
@@ -225,38 +337,41 @@ bool has_clock_gap(const ClusterState& state, const HostFailure& failure) {
 void record_host_failure(Transaction& transaction, const Host& host,
                          std::int64_t time_since_fault_ms) {
   const ClusterState& state = transaction.get_state();
-  HostFailure failure;
-  failure.set_host(host.get_name());
-  failure.set_rack(host.spec->rack());
-  failure.set_incarnation(host.incarnation.get_value());
-  failure.set_reason(host.fences->back().revocation_reason);
-  failure.set_revoked_time_ms(transaction.get_time_ms());
-  failure.set_fault_time_ms(transaction.get_time_ms() - time_since_fault_ms);
-  failure.set_fault_wall_time_ms(state.get_wall_time_ms() - time_since_fault_ms);
-  if (state.has_feature_version(3)) {
-    failure.set_recovery_objective_ms(get_recovery_objective_ms(state.get_settings()));
-  }
+  HostFailure failure =
+      make_failure(state, host, host.fences->back().revocation_reason, time_since_fault_ms);
   std::vector<VmId> affected_ids;
   for (const VmId id : *host.vm_ids) {
-    if (const Vm& vm = *state.find_vm(id); vm.host == host.id && vm.is_enabled) {
-      AffectedVm& row = *failure.add_vms();
-      row.set_id(id.get_value());
-      row.set_name(vm.get_name());
-      row.set_previous_failure_id(vm.failure_id);
-      if (state.has_feature_version(3)) {
-        row.set_priority(vm.spec->priority());
-      }
+    if (const Vm& vm = *state.find_vm(id); vm.host == host.id && !is_withdrawn(vm)) {
+      insert_row(state, vm, failure);
       affected_ids.push_back(id);
     }
   }
-  // The revocations of hosts that fail together are at most half a lease apart, unless only some
-  // are on the short lease.
-  StateData& data = transaction.get_data();
-  const std::uint64_t failure_id = data.incidents.add_failure(
-      std::move(failure), state.get_settings().lease_ms() / 2, state.has_feature_version(3));
+  const std::uint64_t failure_id = append_failure(transaction, std::move(failure));
   for (const VmId id : affected_ids) {
-    data.vms.get_mutable(id.get_value()).failure_id = failure_id;
+    transaction.get_data().vms.get_mutable(id.get_value()).failure_id = failure_id;
   }
+}
+
+// A loss is dated by the usual time to detect it, so only a planned outage counts as measured.
+void record_vm_outage(Transaction& transaction, Vm& vm, const Host& host) {
+  const ClusterState& state = transaction.get_state();
+  const std::optional<OutageCause> cause = classify_outage(state, vm, host);
+  if (!cause) {
+    return;
+  }
+  const std::int64_t now_ms = transaction.get_time_ms();
+  if (HostFailure* failure =
+          transaction.get_data().incidents.find_open_failure(host, cause->kind, now_ms);
+      failure != nullptr && find_row(*failure, vm.id) < 0) {
+    insert_row(state, vm, *failure).set_fault_delay_ms(cause->time_ms - failure->fault_time_ms());
+    vm.failure_id = failure->id();
+    return;
+  }
+  HostFailure failure = make_failure(state, host, cause->reason, now_ms - cause->time_ms);
+  failure.set_kind(cause->kind);
+  failure.set_is_measured(is_planned(failure));
+  insert_row(state, vm, failure);
+  vm.failure_id = append_failure(transaction, std::move(failure));
 }
 
 void record_host_fence(Transaction& transaction, const Host& host,
@@ -295,7 +410,7 @@ void update_incidents(Transaction& transaction, Vm& vm) {
   IncidentLog& incidents = transaction.get_data().incidents;
   const Host* host = state.find_host(vm.host);
   const bool is_recovered = vm.state == VmState::kRunning && host->state == HostState::kOnline;
-  if (is_recovered || !vm.is_enabled) {
+  if (is_recovered || is_withdrawn(vm)) {
     incidents.record_outcome(vm, is_recovered ? host : nullptr, state);
     vm.failure_id = 0;
   } else if (state.has_feature_version(3)) {

@@ -253,6 +253,12 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
     update_readiness({*previous.spec, previous.running_since_ms, previous.origin}, vm,
                      data_.cluster_time_ms);
   }
+  // Only a live migration keeps running_since_ms.
+  if (state_.has_feature_version(3) && vm.is_enabled && vm.failure_id == 0 &&
+      previous.running_since_ms != 0 && previous.state != VmState::kStopping &&
+      (vm.state == VmState::kStopping || vm.running_since_ms == 0)) {
+    record_vm_outage(*this, vm, *state_.find_host(previous.host));
+  }
   if (vm.failure_id != 0 || vm.unready_failure_id != 0) {
     update_incidents(*this, vm);
   }

@@ -29,20 +29,21 @@ const HostFailure& get_first_failure(Incident incident) {
 std::int64_t get_downtime_ms(const ClusterView& view, const HostFailure& failure,
                              const AffectedVm& row) {
   return (row.outcome() == AffectedVm::DOWN ? view.get_cluster_time_ms() : row.end_time_ms()) -
-         failure.fault_time_ms();
+         get_fault_time_ms(failure, row);
 }
 
 // Until the VM was recovered or withdrawn, or else until now.
 std::int64_t get_outage_ms(const ClusterView& view, const HostFailure& failure,
                            const AffectedVm& row) {
   if (row.has_ready_time_ms()) {
-    return row.ready_time_ms() - failure.fault_time_ms();
+    return row.ready_time_ms() - get_fault_time_ms(failure, row);
   }
   if (row.service() == AffectedVm::DISABLED) {
-    return std::max(row.disable_time_ms(), row.end_time_ms()) - failure.fault_time_ms();
+    return std::max(row.disable_time_ms(), row.end_time_ms()) - get_fault_time_ms(failure, row);
   }
-  return is_service_pending(row.service()) ? view.get_cluster_time_ms() - failure.fault_time_ms()
-                                           : get_downtime_ms(view, failure, row);
+  return is_service_pending(row.service())
+             ? view.get_cluster_time_ms() - get_fault_time_ms(failure, row)
+             : get_downtime_ms(view, failure, row);
 }
 
 // The objective at the time of the incident. One from before feature version 3 has the default.
@@ -58,7 +59,7 @@ Json encode_rack_fences(Incident incident, const std::string& rack) {
   std::vector<std::int64_t> early_times_ms;
   std::vector<std::int64_t> fenced_times_ms;
   for (const HostFailurePointer& failure : incident) {
-    if (failure->rack() == rack) {
+    if (failure->rack() == rack && is_fence(*failure)) {
       fault_times_ms.push_back(to_wall_time_ms(clock, failure->fault_time_ms()));
       revoked_times_ms.push_back(to_wall_time_ms(clock, failure->revoked_time_ms()));
       if (failure->has_early_fence_time_ms()) {
@@ -82,10 +83,10 @@ Json encode_rack_fences(Incident incident, const std::string& rack) {
 }
 
 // A witness has no rack.
-std::set<std::string> collect_racks(Incident incident) {
+std::set<std::string> collect_racks(Incident incident, bool needs_fence = false) {
   std::set<std::string> racks;
   for (const HostFailurePointer& failure : incident) {
-    racks.insert(failure->rack());
+    racks.insert(needs_fence && !is_fence(*failure) ? "" : failure->rack());
   }
   racks.erase("");
   return racks;
@@ -126,7 +127,9 @@ Json encode_incident_summary(const ClusterView& view, Incident incident) {
   const std::int64_t objective_ms = get_incident_objective_ms(incident);
   std::optional<std::int64_t> max_downtime_ms;
   std::size_t late_count = 0;
+  std::set<std::string_view> hosts;
   for (const HostFailurePointer& failure : incident) {
+    hosts.insert(failure->host());
     for (const AffectedVm& row : failure->vms()) {
       max_downtime_ms = std::max(max_downtime_ms.value_or(0), get_downtime_ms(view, *failure, row));
       late_count += get_outage_ms(view, *failure, row) > objective_ms ? 1 : 0;
@@ -141,7 +144,9 @@ Json encode_incident_summary(const ClusterView& view, Incident incident) {
       {"fault_time_ms", first.fault_wall_time_ms()},
       {"first_host", first.host()},
       {"reason", first.reason()},
-      {"host_count", incident.size()},
+      {"kind", get_kind_name(*incident.front())},
+      {"is_planned", is_planned(*incident.front())},
+      {"host_count", hosts.size()},
       {"racks", collect_racks(incident)},
       {"down_count", times.total.count_vms(RecoveryOutcome::kDown)},
       {"withdrawn_count", times.total.count_vms(RecoveryOutcome::kWithdrawn)},
@@ -157,10 +162,12 @@ Json encode_incident_summary(const ClusterView& view, Incident incident) {
 Json encode_failed_host(const HostFailure& clock, const HostFailure& failure) {
   return {{"host", failure.host()},
           {"rack", encode_text(failure.rack())},
+          {"kind", get_kind_name(failure)},
           {"reason", failure.reason()},
           {"watchdog_reason", encode_text(failure.watchdog_reason())},
           {"fault_time_ms", to_wall_time_ms(clock, failure.fault_time_ms())},
-          {"revoked_time_ms", to_wall_time_ms(clock, failure.revoked_time_ms())},
+          {"revoked_time_ms",
+           is_fence(failure) ? Json(to_wall_time_ms(clock, failure.revoked_time_ms())) : Json()},
           {"early_fence_time_ms", failure.has_early_fence_time_ms()
                                       ? Json(to_wall_time_ms(clock, failure.early_fence_time_ms()))
                                       : Json()},
@@ -177,7 +184,7 @@ Json encode_affected_vm(const ClusterView& view, const HostFailure& failure, con
                      ? view.get_state().find_vm(VmId(row.id()))
                      : nullptr;
   const auto encode_phase = [&](bool is_reached, std::int64_t time_ms) {
-    return is_reached ? Json(time_ms - failure.fault_time_ms()) : Json();
+    return is_reached ? Json(time_ms - get_fault_time_ms(failure, row)) : Json();
   };
   return {{"vm", row.name()},
           {"host", failure.host()},
@@ -231,8 +238,8 @@ HttpResponse render_recovery(const ClusterView& view) {
   if (const std::optional<Incident>& incident = recovery.current_incident) {
     fields["time_ms"] = to_wall_time_ms(get_first_failure(*incident), view.get_cluster_time_ms());
     fields["incident"] = incident->front()->incident_id();
-    fields["racks"] =
-        encode_array(collect_racks(*incident), std::bind_front(encode_rack_fences, *incident));
+    fields["racks"] = encode_array(collect_racks(*incident, true),
+                                   std::bind_front(encode_rack_fences, *incident));
     fields["progress"] = encode_progress(*incident, false);
     fields["ready_progress"] = encode_progress(*incident, true);
   }

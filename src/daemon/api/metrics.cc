@@ -219,8 +219,12 @@ std::string describe_down_cause(const Vm& vm) {
 void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
   const RecoverySummary recovery = summarize_recovery(view);
   const auto& failures = view.get_state().get_data().incidents.get_failures();
-  metrics.add_sample("incidents_total", "Outages of one or more hosts.",
-                     failures.empty() ? 0 : failures.back()->incident_id());
+  const cluster_pb::HostFailure& last =
+      failures.empty() ? cluster_pb::HostFailure::default_instance() : *failures.back();
+  metrics.add_sample("incidents_total", "Outages of hosts, their storage or their service links.",
+                     last.incident_id() - last.planned_incident_count());
+  metrics.add_sample("planned_incidents_total", "Outages of VMs for a drain or a shutdown.",
+                     last.planned_incident_count());
   metrics.add_sample("vms_down", "Enabled VMs of fenced hosts that are not back, and overdue ones.",
                      recovery.down_vms.size());
   metrics.add_sample("vms_with_problem",

@@ -21,19 +21,21 @@ using cluster_pb::NotifiedConditions;
 constexpr std::int64_t kRecoveryDeadlineMs = 120'000;
 constexpr std::size_t kMaxListedVmCount = 50;
 
-// Returns the failures whose fence is new, and records them in `conditions`. A failure's record
-// exists from the revocation on, and fences need not follow in the same order.
-std::set<std::uint64_t> take_new_fences(const ClusterState& state, NotifiedConditions& conditions) {
+// Returns the failures that have become due for a message, and records them in `conditions`: a
+// revoked host's at its fence, and any other once it takes no further VM. That can be in any order.
+std::set<std::uint64_t> take_due_failures(const ClusterView& view, NotifiedConditions& conditions) {
+  const ClusterState& state = view.get_state();
   const NotifiedConditions notified = conditions;
-  std::set<std::uint64_t> fenced_ids;
+  std::set<std::uint64_t> due_ids;
   std::vector<std::uint64_t> unfenced_ids;
   for (const HostFailurePointer& failure : state.get_data().incidents.get_failures()) {
     if (failure->id() <= notified.last_failure_id() &&
         std::ranges::count(notified.unfenced_failure_ids(), failure->id()) == 0) {
       continue;
     }
-    if (failure->has_fenced_time_ms() || failure->is_host_removed()) {
-      fenced_ids.insert(failure->id());
+    if (is_fence(*failure) ? failure->has_fenced_time_ms() || failure->is_host_removed()
+                           : !is_open(*failure, view.get_cluster_time_ms())) {
+      due_ids.insert(failure->id());
       conditions.set_last_failure_id(std::max(conditions.last_failure_id(), failure->id()));
     } else {
       unfenced_ids.push_back(failure->id());
@@ -41,40 +43,44 @@ std::set<std::uint64_t> take_new_fences(const ClusterState& state, NotifiedCondi
   }
   std::erase_if(unfenced_ids, [&](std::uint64_t id) { return id > conditions.last_failure_id(); });
   conditions.mutable_unfenced_failure_ids()->Assign(unfenced_ids.begin(), unfenced_ids.end());
-  return fenced_ids;
+  return due_ids;
 }
 
-// One event for each incident with new fences.
-void add_fence_events(const ClusterState& state, NotifiedConditions& conditions, Json& events) {
-  const std::set<std::uint64_t> fenced_ids = take_new_fences(state, conditions);
+// One event for each incident that has fences among due_ids, or without has_fences other failures.
+void add_incident_events(const ClusterState& state, const std::set<std::uint64_t>& due_ids,
+                         bool has_fences, Json& events) {
   for (const Incident& incident : state.get_data().incidents.list_incidents()) {
-    std::vector<std::string> hosts;
+    std::set<std::string> hosts;
     std::set<std::string> racks;
     IncidentTimes times;
-    std::string reason;
+    const cluster_pb::HostFailure* last = nullptr;
     for (const HostFailurePointer& failure : incident) {
-      if (fenced_ids.contains(failure->id())) {
-        hosts.push_back(failure->host());
+      if (due_ids.contains(failure->id()) && is_fence(*failure) == has_fences) {
+        hosts.insert(failure->host());
         racks.insert(failure->rack());
-        reason = failure->reason();
+        last = &*failure;
         times.add_failure(*failure);
       }
     }
-    if (hosts.empty()) {
+    if (last == nullptr) {
       continue;
     }
     racks.erase("");  // Of a witness.
-    std::ranges::sort(hosts);
     const std::size_t unready_count = times.total.count_unready_vms();
     events.push_back(
-        {{"type", "hosts_fenced"},
+        {{"type", has_fences ? "hosts_fenced" : "vms_interrupted"},
          {"text",
-          fmt::format("incident {}: fenced {}; {} of {} VMs run again{}",
-                      incident.front()->incident_id(), format_names(hosts),
+          fmt::format("incident {}: {} {}; {} of {} VMs run again{}",
+                      incident.front()->incident_id(),
+                      has_fences ? "fenced"
+                                 : fmt::format("{} interrupted the VMs of", get_kind_name(*last)),
+                      format_names(std::vector(hosts.begin(), hosts.end())),
                       times.total.count_running_vms(), times.total.count_vms(),
                       unready_count > 0 ? fmt::format(", {} not ready yet", unready_count) : "")},
          {"incident", incident.front()->incident_id()},
-         {"reason", reason},
+         {"kind", get_kind_name(*last)},
+         {"is_planned", is_planned(*last)},
+         {"reason", last->reason()},
          {"hosts", hosts},
          {"racks", racks}});
     events.back().update(encode_incident_times(times));
@@ -160,11 +166,12 @@ void add_vm_event(const ClusterView& view, NotifiedConditions& conditions, Json&
 }
 
 // A VM that was reported stays so until it is ready or disabled, or loses its check. The VMs of an
-// incident are reported as unrecovered instead.
+// unplanned incident are reported as unrecovered instead.
 void add_readiness_event(const ClusterView& view, NotifiedConditions& conditions, Json& events) {
   std::set<std::uint64_t> ids;
   for (const Vm* vm : summarize_readiness(view).unready_vms) {
-    if (vm->unready_failure_id == 0) {
+    if (vm->unready_failure_id == 0 ||
+        view.get_state().get_data().incidents.is_planned_failure(vm->unready_failure_id)) {
       ids.insert(vm->id.get_value());
     }
   }
@@ -273,8 +280,10 @@ std::optional<Notification> compose_notification(const ClusterView& view,
   const cluster_pb::Webhook& webhook = state.get_data().metadata->webhook;
   NotifiedConditions conditions = webhook.notified();
   Json events = Json::array();
-  add_fence_events(state, conditions, events);
+  const std::set<std::uint64_t> due_ids = take_due_failures(view, conditions);
+  add_incident_events(state, due_ids, true, events);
   add_vm_event(view, conditions, events);
+  add_incident_events(state, due_ids, false, events);
   add_readiness_event(view, conditions, events);
   add_past_error_event(state, webhook.notified(), conditions, events);
   if (headroom != nullptr) {

@@ -46,7 +46,8 @@ bool has_later_outage(const ClusterView& view, Incident incident) {
 // A VM that has recovered from one failure may be down from a later one, or await a fence.
 void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
   const ClusterState& state = view.get_state();
-  const std::vector<Incident> incidents = state.get_data().incidents.list_incidents();
+  std::vector<Incident> incidents = state.get_data().incidents.list_incidents();
+  std::erase_if(incidents, [](Incident incident) { return is_planned(*incident.front()); });
   std::unordered_set<VmId> counted_ids;
   // A finished incident counts for as long as a later one that overlaps it does.
   std::int64_t start_time_ms = INT64_MAX;
@@ -66,7 +67,8 @@ void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
         const Vm* vm = state.find_vm(VmId(row.id()));
         const Host* host = vm != nullptr ? state.find_host(vm->host) : nullptr;
         const bool is_down_again =
-            (vm != nullptr && vm->failure_id != 0) || (host != nullptr && view.is_failing(*host));
+            (vm != nullptr && state.get_data().incidents.is_down_after_fault(*vm)) ||
+            (host != nullptr && view.is_failing(*host));
         const RecoveryOutcome outcome = classify_recovery(row);
         if (is_down_again || outcome == RecoveryOutcome::kDown ||
             outcome == RecoveryOutcome::kWithdrawn || !counted_ids.emplace(row.id()).second) {
@@ -89,7 +91,8 @@ void add_vm(const ClusterView& view, const Vm& vm, RecoverySummary& summary) {
   }
   summary.overdue_count += vm.is_overdue() ? 1 : 0;
   // A fence before feature version 1 has no incident.
-  const bool is_displaced = vm.failure_id != 0 || vm.cause == VmCause::kHostFenced;
+  const bool is_displaced = view.get_state().get_data().incidents.is_down_after_fault(vm) ||
+                            vm.cause == VmCause::kHostFenced;
   if (!vm.is_enabled || !(is_displaced || vm.is_overdue())) {
     return;
   }

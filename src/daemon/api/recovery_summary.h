@@ -1,6 +1,7 @@
 #pragma once
 
-// The progress of the current recoveries, from the incidents in the replicated state.
+// The progress of the current recoveries, from the incidents in the replicated state that were not
+// planned.
 
 #include <optional>
 #include <vector>

@@ -40,17 +40,23 @@ std::string_view get_outcome_name(RecoveryOutcome outcome) {
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 
+std::string_view get_kind_name(const cluster_pb::HostFailure& failure) {
+  constexpr std::array kNames{"fence", "storage_loss", "service_link_loss", "drain", "shutdown"};
+  const auto index = static_cast<std::size_t>(failure.kind());
+  return index < kNames.size() ? kNames.at(index) : "unknown";
+}
+
 void RecoveryTimes::add_vm(const cluster_pb::HostFailure& failure, const AffectedVm& row) {
   ++vm_count_;
   ++counts_[classify_recovery(row)];
   if (row.outcome() == AffectedVm::RECOVERED) {
     ++running_count_;
     max_running_ms_ =
-        std::max(max_running_ms_.value_or(0), row.end_time_ms() - failure.fault_time_ms());
+        std::max(max_running_ms_.value_or(0), row.end_time_ms() - get_fault_time_ms(failure, row));
   }
   if (row.has_ready_time_ms()) {
     max_ready_ms_ =
-        std::max(max_ready_ms_.value_or(0), row.ready_time_ms() - failure.fault_time_ms());
+        std::max(max_ready_ms_.value_or(0), row.ready_time_ms() - get_fault_time_ms(failure, row));
   }
 }
 

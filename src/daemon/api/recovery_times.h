@@ -17,6 +17,9 @@ RecoveryOutcome classify_recovery(const cluster_pb::AffectedVm& row);
 // "down", "booting", "not_ready", "recovered" or "withdrawn".
 std::string_view get_outcome_name(RecoveryOutcome outcome);
 
+// "fence", "storage_loss", "service_link_loss", "drain" or "shutdown".
+std::string_view get_kind_name(const cluster_pb::HostFailure& failure);
+
 // Of a group of VMs. A withdrawn VM holds back neither time.
 class RecoveryTimes {
  public:

@@ -62,13 +62,6 @@ TEST_F(StateKnownIssueTest, VmThatNeverRanHasNoPinAfterTheRestoreOfABackupOf050)
       "in a backup of 0.5.0, a VM that never ran equals one whose last host was removed");
 }
 
-TEST_F(StateKnownIssueTest, MoveForLostStorageLeavesAnIncident) {
-  lose_datastore_under_vm("<disk><source file='/srv/db'/></disk>");
-  ASSERT_EQ(get_vm("db").epoch, Epoch(2));
-  CHECK_KNOWN_ISSUE(!get_state().get_data().incidents.list_incidents().empty(),
-                    "only the failure of a host leaves an incident");
-}
-
 TEST_F(StateKnownIssueTest, VmOnAVolumeLeavesAHostThatLostItsStorage) {
   lose_datastore_under_vm("<disk type='volume'><source pool='srv' volume='db'/></disk>");
   CHECK_KNOWN_ISSUE(locate_vm("db") != "r1-h1",

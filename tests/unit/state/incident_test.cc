@@ -43,6 +43,62 @@ TEST_F(IncidentTest, RecordsEachVmFromTheFaultAndOutlivesLaterChanges) {
   EXPECT_EQ(list_incidents()[0][0]->vms(1).outcome(), AffectedVm::WITHDRAWN);
 }
 
+TEST_F(IncidentTest, DrainsFormOnePlannedIncidentThatNoFenceJoins) {
+  start_vm("web", "r1-h1");
+  start_vm("live", "r1-h1", 1024, "live_migration: true");
+  start_vm("db", "r1-h2");
+  execute("drain_host { host: 'r1-h1' }");
+  run_planner();
+  EXPECT_FALSE(get_state().get_data().incidents.is_down_after_fault(get_vm("web")));
+  advance_time(3000);
+  settle();
+  advance_time(60'000);
+  execute("drain_host { host: 'r1-h2' }");
+  settle();
+  fence_host(locate_vm("web"));
+
+  const std::vector<Incident> incidents = list_incidents();
+  ASSERT_EQ(incidents.size(), 2U);
+  ASSERT_EQ(incidents[0].size(), 2U);
+  const cluster_pb::HostFailure& drain = *incidents[0][0];
+  EXPECT_EQ(drain.kind(), cluster_pb::HostFailure::DRAIN);
+  ASSERT_EQ(drain.vms_size(), 1);
+  EXPECT_EQ(drain.vms(0).name(), "web");
+  EXPECT_EQ(drain.vms(0).end_time_ms() - get_fault_time_ms(drain, drain.vms(0)), 3000);
+  EXPECT_TRUE(is_fence(*incidents[1][0]));
+  EXPECT_EQ(incidents[1][0]->planned_incident_count(), 1U);
+}
+
+TEST_F(IncidentTest, FenceDuringADrainDatesTheDeadlineButEndsBothOutages) {
+  start_vm("web", "r1-h1");
+  execute("drain_host { host: 'r1-h1' }");
+  run_planner();
+  advance_time(100'000);
+  fence_host("r1-h1");
+  ASSERT_EQ(list_incidents().size(), 2U);
+  EXPECT_EQ(get_state().get_data().incidents.find_fault_time_ms(get_vm("web")),
+            list_incidents()[1][0]->fault_time_ms());
+  settle();
+  for (const Incident& incident : list_incidents()) {
+    EXPECT_EQ(incident[0]->vms(0).outcome(), AffectedVm::RECOVERED);
+  }
+}
+
+TEST_F(IncidentTest, MoveForLostStorageCountsFromTheLoss) {
+  start_vm("db", "r1-h1");
+  advance_time(100'000);
+  submit_for_host("report_storage", "r1-h1", "is_reachable: false");
+  const std::int64_t report_time_ms = get_time_ms();
+  advance_time(60'000);
+  settle();
+  ASSERT_EQ(list_incidents().size(), 1U);
+  const cluster_pb::HostFailure& loss = *list_incidents()[0][0];
+  EXPECT_EQ(loss.kind(), cluster_pb::HostFailure::STORAGE_LOSS);
+  EXPECT_LE(loss.fault_time_ms(), report_time_ms);
+  EXPECT_FALSE(loss.is_measured());
+  EXPECT_EQ(loss.vms(0).outcome(), AffectedVm::RECOVERED);
+}
+
 TEST_F(IncidentTest, VmThatLosesItsDestinationIsDownInBothIncidents) {
   start_vm("db", "r1-h1");
   fence_host("r1-h1");
@@ -78,7 +134,9 @@ TEST_F(IncidentTest, CleanShutdownIsNoFailure) {
   submit_for_host("leave", "r1-h1");
   settle();
   fence_host("r1-h1");
-  EXPECT_TRUE(list_incidents().empty());
+  const auto& failures = get_state().get_data().incidents.get_failures();
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0]->kind(), cluster_pb::HostFailure::SHUTDOWN);
   EXPECT_THAT(get_host("r1-h1").fences->back().revocation_reason, HasSubstr("shut down cleanly"));
 }
 

@@ -62,6 +62,22 @@ bool has_lost_any_storage(const ClusterState& state, const Host& host) {
          });
 }
 
+std::optional<std::int64_t> find_storage_loss_ms(const ClusterState& state, const Vm& vm,
+                                                 const Host& host) {
+  std::int64_t report_ms = host.has_storage ? INT64_MAX : host.storage_changed_ms;
+  for (const DatastoreId id : get_datastores(state).get_vm_datastores(vm.id).current) {
+    const Attachment& attachment =
+        get_datastores(state).find_datastore(id)->get_attachment(host.id);
+    if (attachment.health() == Attachment::LOST) {
+      report_ms = std::min(report_ms, attachment.changed_ms());
+    }
+  }
+  if (report_ms == 0 || report_ms == INT64_MAX) {
+    return std::nullopt;
+  }
+  return report_ms - kStorageDetectionMs;
+}
+
 std::optional<std::int64_t> get_storage_failure_ms(const ClusterState& state, const Vm& vm,
                                                    const Host& host) {
   std::optional<std::int64_t> failure_ms;

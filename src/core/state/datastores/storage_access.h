@@ -38,6 +38,10 @@ bool has_lost_storage(const ClusterState& state, const Vm& vm, const Host& host)
 // Whether has_lost_storage() can hold for any VM on `host`. Takes O(datastores).
 bool has_lost_any_storage(const ClusterState& state, const Host& host);
 
+// The cluster time at which `host` lost the VM's storage, judged by its report, if it has.
+std::optional<std::int64_t> find_storage_loss_ms(const ClusterState& state, const Vm& vm,
+                                                 const Host& host);
+
 // A VM leaves a host that lost its storage only from get_storage_failure_ms() of that host, and
 // only for a destination whose get_storage_stable_ms() has passed too. So neither a path failover
 // nor an outage that ends unevenly moves it. The first is unset unless has_lost_storage().

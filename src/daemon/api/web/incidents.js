@@ -30,7 +30,7 @@ async function loadIncident(id) {
     createScrollingTable(['Host', 'Fault', 'Fenced after', 'Reason'], hosts.map((host) => [
       host.host,
       formatTime(host.fault_time_ms),
-      [host.fenced_time_ms === null ? 'not fenced' : formatDuration(host.fenced_time_ms - host.fault_time_ms),
+      [host.fenced_time_ms === null ? (host.kind === 'fence' ? 'not fenced' : '–') : formatDuration(host.fenced_time_ms - host.fault_time_ms),
         host.early_fence_time_ms && createDetail(`short lease ended after ${formatDuration(host.early_fence_time_ms - host.fault_time_ms)}`)],
       [createDetail(host.reason), createDetail(host.watchdog_reason)],
     ])),
@@ -49,6 +49,7 @@ export async function loadIncidents() {
       createButton(formatTime(incident.fault_time_ms), () => showLiveDialog(`Incident ${incident.id}`, () => loadIncident(incident.id)),
         { className: 'link', name: `incident-${incident.id}` }),
       createDetail(incident.host_count === 1 ? incident.first_host : `${incident.host_count} hosts of ${incident.racks.join(', ')}`),
+      incident.kind !== 'fence' && createDetail(`${incident.kind.replaceAll('_', ' ')}${incident.is_planned ? ', planned' : ''}`),
     ],
     [incident.max_downtime_ms === null ? 'none' : formatDuration(incident.max_downtime_ms), createDetail(describeOutcome(incident))],
     formatPhase(incident.ready_ms),
