@@ -1,7 +1,6 @@
 """Recoveries whose boots compete for rate-limited storage."""
 
 import json
-from itertools import pairwise
 
 from libvirt_guests import run_virsh
 from qfence_lab.boot_storm import read_boot_times
@@ -54,18 +53,13 @@ def test_top_priority_is_ready_first_also_after_leader_change_and_daemon_restart
     survivors = ["r2", "r3", "r4", "r5"]
     lab.inject("crash", hosts=survivors, target="daemon")
     lab.inject("restart", hosts=survivors)
-    # A restarted daemon withdraws its reports, and the leader can briefly admit every boot.
-    # So the throttles must return before the databases have booted, or hold then.
-    samples = []
 
-    def sample_until_databases_boot():
+    def have_databases_booted():
         have_booted = list_booted_stand_ins(lab) >= set(DATABASES)
-        samples.append(bool(list_throttled_vms(lab)))
+        assert list_throttled_vms(lab)
         return have_booted
-    wait_until(sample_until_databases_boot)
-    assert samples[-1] or (False, True) in pairwise(samples)
+    wait_until(have_databases_booted)
     assert not list_booted_stand_ins(lab) & set(APPS)
-    wait_until(lambda: list_throttled_vms(lab), description="a throttle after the databases' boots")
     wait_until(lambda: list_booted_stand_ins(lab) >= set(APPS))
     wait_until(lambda: not list_throttled_vms(lab))
     assert set(stop_and_list_in_ready_order(lab)[:2]) == set(DATABASES)
@@ -88,7 +82,8 @@ def test_qemu_guests_boot_by_priority_and_keep_no_throttle(start_lab):
         reply = run_virsh(lab, lab.get_vms()[name]["host"], "qemu-monitor-command", name,
                           '{"execute": "query-block"}')
         return [device["inserted"]["iops"] for device in json.loads("".join(reply))["return"]]
-    name = wait_until(lambda: list_throttled_vms(lab))[0]
+    name = wait_until(lambda: [name for name in list_throttled_vms(lab)
+                               if list_request_limits(name) == [4]])[0]
     assert "<iotune>" not in run_virsh(lab, lab.get_vms()[name]["host"], "dumpxml", name)
     wait_until(lambda: not any(any(list_request_limits(name)) for name in APPS + DATABASES))
     order = stop_and_list_in_ready_order(lab)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/placement/boot_storage.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/readiness/readiness.h"
 
 namespace qfence {
@@ -121,6 +122,10 @@ BootDirectives BootAgent::update_boots(const ClusterState& state, const Host& ho
     boot.is_throttled &=
         !boot.has_ended &&
         (has_hard_limit || (!boot.is_due && now < *boot.decision_time + kDecisionTimeout));
+    // A restarted daemon does not withdraw its predecessor's report.
+    if (!boot.throttle_start && get_guest_status(*vm).condition().is_boot_throttled()) {
+      boot.throttle_start = now - kThrottleReportDelay;
+    }
     directives[id] = make_directive(boot, release_time, now);
     ++entry;
   }
