@@ -68,4 +68,6 @@ No slowdown is resolvable at this noise. The reports share proposals and entries
 - Each level of a chain yields 5 s before the next, because a VM cannot start before its dependency runs.
 - An incident has no `ready_ms` while a VM is down or not ready. A maximum so far would read as a result.
 - Readiness events have their own `type`, since clients take the `event` of a `vm` event for a state. The CLI's own check of migrations did.
+- The helper sends a heartbeat, and the daemon counts its own timer's ticks without one. Elapsed time would kill a healthy helper after a stall of the host.
+- A throttle suspends `ready_timeout_ms`. A flat extension of 110 s was too long after a throttle of 2 s, and too short under a hard limit.
 - A check restarts nothing. A restart would interrupt the crash recovery of a database, which is when its check fails for longest.
