@@ -51,4 +51,28 @@ inline std::string format_image(const std::string& source, const std::string& ke
   return fmt::format("images {{ source: '{}' storage_key: '{}' {} }} ", source, key, fields);
 }
 
+// From feature version 3, a host claims the images of an instance. Here, those whose source
+// contains shared_directory are on shared storage, and the others are local,
+// except a template, which the host identifies by its content.
+inline void claim_named_images(ClusterModel& cluster, const std::string& name,
+                               std::string_view shared_directory) {
+  if (!cluster.get_state().has_feature_version(3)) {
+    return;
+  }
+  const Vm& vm = cluster.get_vm(name);
+  cluster_pb::Command command = make_claim_command(vm, "");
+  for (const WritableDisk& disk : vm.spec->get_summary()->claims) {
+    cluster_pb::ResolvedImage& image = *command.mutable_claim_images()->add_images();
+    image.set_source(disk.identity);
+    image.set_storage_key(disk.identity);
+    image.set_role(disk.role == ImageRole::kBacking ? cluster_pb::ResolvedImage::BACKING
+                                                    : cluster_pb::ResolvedImage::Role{});
+    const cluster_pb::Image* stored =
+        find_image(cluster.get_state().get_data().disk_table.get_disks(vm.id), disk.identity);
+    const bool is_template = disk.role == ImageRole::kBacking && !stored->was_written();
+    image.set_is_local(!is_template && disk.identity.find(shared_directory) == std::string::npos);
+  }
+  cluster.execute(command);
+}
+
 }  // namespace qfence

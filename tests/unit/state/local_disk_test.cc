@@ -101,12 +101,11 @@ TEST_F(LocalDiskTest, OtherMachineJoinsUnderTheNameOfTheRemovedHost) {
   }
 }
 
-// db runs on r2-h1, which has not probed the directory of its image. Feature version 2 has no
-// record of images.
-class UnprobedDirectoryTest : public ClusterFixture {
+// db runs on r2-h1, which has not probed the directory of its image.
+class UnprobedDirectoryFixture : public ClusterFixture {
  protected:
-  UnprobedDirectoryTest() {
-    lower_feature_version(2);
+  explicit UnprobedDirectoryFixture(std::uint32_t feature_version) {
+    lower_feature_version(feature_version);
     start_vm("db", "r2-h1", 1024,
              "libvirt_xml: \"<domain><devices><disk type='file'><source "
              "file='/images/db/root'/></disk></devices></domain>\"");
@@ -130,7 +129,25 @@ class UnprobedDirectoryTest : public ClusterFixture {
   }
 };
 
-TEST_F(UnprobedDirectoryTest, VmWaitsForItsHostInsteadOfBootingAnotherCopy) {
+// The parameter is the feature version.
+class UnprobedDirectoryTest : public UnprobedDirectoryFixture,
+                              public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  UnprobedDirectoryTest() : UnprobedDirectoryFixture(GetParam()) {}
+
+  void claim_images(const std::string& name) { claim_named_images(*this, name, "/nfs/"); }
+};
+INSTANTIATE_TEST_SUITE_P(FeatureVersions, UnprobedDirectoryTest, testing::Values(2U, 3U));
+
+// The pins of feature version 2 themselves, their upgrade from version 1, and the backups of those
+// releases.
+class Version2PinTest : public UnprobedDirectoryFixture {
+ protected:
+  Version2PinTest() : UnprobedDirectoryFixture(2) {}
+};
+
+TEST_P(UnprobedDirectoryTest, VmWaitsForItsHostInsteadOfBootingAnotherCopy) {
+  claim_images("db");
   EXPECT_FALSE(recovers_with_offer(*this, "local directory /images/db"));
   join_host("r2-h1");
   report_offer(*this, "r2-h1", "local directory /images/db");
@@ -138,16 +155,18 @@ TEST_F(UnprobedDirectoryTest, VmWaitsForItsHostInsteadOfBootingAnotherCopy) {
   EXPECT_EQ(locate_vm("db"), "r2-h1");
 }
 
-TEST_F(UnprobedDirectoryTest, VmRecoversOnAHostThatSharesAParentDirectory) {
+TEST_P(UnprobedDirectoryTest, VmRecoversOnAHostThatSharesAParentDirectory) {
+  claim_images("db");
   EXPECT_TRUE(recovers_with_offer(*this, "shared directory /images"));
 }
 
-TEST_F(UnprobedDirectoryTest, VmOnASharedMountRecoversOnItsFileServer) {
+TEST_P(UnprobedDirectoryTest, VmOnASharedMountRecoversOnItsFileServer) {
+  claim_named_images(*this, "db", "/images/");
   report_offer(*this, "r2-h1", "shared directory /images");
   EXPECT_TRUE(recovers_with_offer(*this, "local directory /images/db"));
 }
 
-TEST_F(UnprobedDirectoryTest, LocalDirectoryBelowASharedOneIsLocal) {
+TEST_F(Version2PinTest, LocalDirectoryBelowASharedOneIsLocal) {
   for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
     submit_for_host("report_hypervisor", host,
                     fmt::format("is_responsive: true offers: ['shared directory /images', "
@@ -163,14 +182,16 @@ TEST_F(UnprobedDirectoryTest, LocalDirectoryBelowASharedOneIsLocal) {
   }
 }
 
-TEST_F(UnprobedDirectoryTest, DirectoryThatIsSharedAloneDoesNotCoverItsChildren) {
+TEST_P(UnprobedDirectoryTest, DirectoryThatIsSharedAloneDoesNotCoverItsChildren) {
+  claim_images("db");
   EXPECT_FALSE(recovers_with_offer(*this, "shared directory /images/."));
   report_offer(*this, "r1-h2", "shared directory /images/db/.");
   settle();
   EXPECT_EQ(locate_vm("db"), "r1-h2");
 }
 
-TEST_F(UnprobedDirectoryTest, ReservationEndsIfItsHostCeasesToShareTheDirectory) {
+TEST_P(UnprobedDirectoryTest, ReservationEndsIfItsHostCeasesToShareTheDirectory) {
+  claim_images("db");
   report_offer(*this, "r1-h1", "shared directory /images");
   fence_host("r2-h1");
   run_planner();
@@ -181,7 +202,7 @@ TEST_F(UnprobedDirectoryTest, ReservationEndsIfItsHostCeasesToShareTheDirectory)
   EXPECT_EQ(locate_vm("db"), "queued");
 }
 
-TEST_F(UnprobedDirectoryTest, DirectoryWithANonAsciiNameIsProbedOnlyAfterTheUpgrade) {
+TEST_F(Version2PinTest, DirectoryWithANonAsciiNameIsProbedOnlyAfterTheUpgrade) {
   const std::string offer = R"(directory /donn\xc3\xa9es)";
   start_vm("web", "r2-h1", 1024,
            "libvirt_xml: \"<domain><devices><disk type='file'><source "
@@ -196,7 +217,8 @@ TEST_F(UnprobedDirectoryTest, DirectoryWithANonAsciiNameIsProbedOnlyAfterTheUpgr
   EXPECT_EQ(locate_vm("web"), "queued");
 }
 
-TEST_F(UnprobedDirectoryTest, DirectoryThatNoOfferCanNameIsPinnedUnlessItsAncestorIsShared) {
+TEST_P(UnprobedDirectoryTest, DirectoryThatNoOfferCanNameIsPinnedUnlessItsAncestorIsShared) {
+  claim_images("db");
   const std::string long_name = fmt::format("{0}/{0}/{0}/{0}/{0}", std::string(250, 'a'));
   for (const auto& [name, directory] :
        std::map<std::string, std::string>{{"local-tab", "/nfs&#9;local"},
@@ -207,6 +229,7 @@ TEST_F(UnprobedDirectoryTest, DirectoryThatNoOfferCanNameIsPinnedUnlessItsAncest
              fmt::format("libvirt_xml: \"<domain><devices><disk type='file'><source "
                          "file='{}/disk'/></disk></devices></domain>\"",
                          directory));
+    claim_images(name);
   }
   recovers_with_offer(*this, "shared directory /nfs");
   EXPECT_EQ(locate_vm("local-tab"), "queued");
@@ -215,13 +238,15 @@ TEST_F(UnprobedDirectoryTest, DirectoryThatNoOfferCanNameIsPinnedUnlessItsAncest
   EXPECT_NE(locate_vm("shared-long"), "queued");
 }
 
-TEST_F(UnprobedDirectoryTest, VolumeOrOptionalFileIsPinnedUnlessItIsShared) {
+TEST_P(UnprobedDirectoryTest, VolumeOrOptionalFileIsPinnedUnlessItIsShared) {
+  claim_images("db");
   for (const auto& [name, disk] :
        {std::pair{"volume", "<disk type='volume'><source pool='default' volume='db'/></disk>"},
         {"optional", "<disk><source file='/data/db' startupPolicy='optional'/></disk>"},
         {"remote", "<disk><source file='/nfs/db' startupPolicy='optional'/></disk>"}}) {
     start_vm(name, "r2-h1", 1024,
              fmt::format("libvirt_xml: \"<domain><devices>{}</devices></domain>\"", disk));
+    claim_images(name);
   }
   recovers_with_offer(*this, "shared directory /nfs");
   EXPECT_EQ(locate_vm("volume"), "queued");
@@ -234,7 +259,7 @@ TEST_F(UnprobedDirectoryTest, VolumeOrOptionalFileIsPinnedUnlessItIsShared) {
   EXPECT_EQ(locate_vm("optional"), "r1-h2");
 }
 
-TEST_F(UnprobedDirectoryTest, UpgradePinsAStoppedVmToItsLastHost) {
+TEST_F(Version2PinTest, UpgradePinsAStoppedVmToItsLastHost) {
   execute("disable_vm { vm: 'db' }");
   settle();
   StateData data = get_state().get_data();
@@ -248,7 +273,7 @@ TEST_F(UnprobedDirectoryTest, UpgradePinsAStoppedVmToItsLastHost) {
   EXPECT_FALSE(may_boot_other_copy(state, *state.find_vm("db"), *state.find_host("r2-h1")));
 }
 
-TEST_F(UnprobedDirectoryTest, UpgradePinsAVmToNoHostOnWhichItsStartHasFailed) {
+TEST_F(Version2PinTest, UpgradePinsAVmToNoHostOnWhichItsStartHasFailed) {
   const auto list_eligible_hosts = [&] {
     StateData data = get_state().get_data();
     data.metadata.get_mutable().feature_version = 1;
@@ -291,7 +316,7 @@ TEST_F(UnprobedDirectoryTest, UpgradePinsAVmToNoHostOnWhichItsStartHasFailed) {
   EXPECT_THAT(list_eligible_hosts(), testing::IsEmpty());
 }
 
-TEST_F(UnprobedDirectoryTest, KnownIssueVmReturnsToItsHostAfterManyFailedStartsInAnUpgrade) {
+TEST_F(Version2PinTest, KnownIssueVmReturnsToItsHostAfterManyFailedStartsInAnUpgrade) {
   execute("disable_vm { vm: 'db' }");
   settle();
   StateData data = get_state().get_data();
@@ -308,7 +333,7 @@ TEST_F(UnprobedDirectoryTest, KnownIssueVmReturnsToItsHostAfterManyFailedStartsI
                     "nothing records the host on which the VM last ran");
 }
 
-TEST_F(UnprobedDirectoryTest, HotPluggedVolumeReplacesThePresumptionOfAnEarlierHost) {
+TEST_F(Version2PinTest, HotPluggedVolumeReplacesThePresumptionOfAnEarlierHost) {
   ASSERT_TRUE(recovers_with_offer(*this, "shared directory /images"));
   const Vm& vm = get_vm("db");
   execute(fmt::format(
@@ -321,7 +346,8 @@ TEST_F(UnprobedDirectoryTest, HotPluggedVolumeReplacesThePresumptionOfAnEarlierH
   EXPECT_FALSE(may_boot_other_copy(get_state(), get_vm("db"), get_host(locate_vm("db"))));
 }
 
-TEST_F(UnprobedDirectoryTest, HotPluggedVolumePinsTheVm) {
+TEST_P(UnprobedDirectoryTest, HotPluggedVolumePinsTheVm) {
+  claim_images("db");
   start_vm("web", "r2-h1", 1024, "libvirt_xml: '<domain><devices/></domain>'");
   cluster_pb::Command command;
   cluster_pb::ReportGuest& report = *command.mutable_report_guest();
@@ -332,12 +358,14 @@ TEST_F(UnprobedDirectoryTest, HotPluggedVolumePinsTheVm) {
       "<domain><devices><disk type='volume'><source pool='default' volume='web'/>"
       "<target dev='vdb'/></disk></devices></domain>");
   execute(command);
+  claim_images("web");
   ASSERT_THAT(get_vm("web").spec->libvirt_xml(), HasSubstr("vdb"));
   recovers_with_offer(*this, "shared directory /images");
   EXPECT_EQ(locate_vm("web"), "queued");
 }
 
-TEST_F(UnprobedDirectoryTest, HostsWithoutAListingAreDifferentMachines) {
+TEST_P(UnprobedDirectoryTest, HostsWithoutAListingAreDifferentMachines) {
+  claim_images("db");
   fence_host("r2-h1");
   advance_time(60'000);
   settle();
@@ -347,7 +375,7 @@ TEST_F(UnprobedDirectoryTest, HostsWithoutAListingAreDifferentMachines) {
   EXPECT_EQ(locate_vm("db"), "r2-h1");
 }
 
-TEST_F(UnprobedDirectoryTest, RestoredVmStartsOnNoOtherHostBeforeTheFirstListings) {
+TEST_F(Version2PinTest, RestoredVmStartsOnNoOtherHostBeforeTheFirstListings) {
   cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
   backup.clear_local_disks();
   backup.clear_host_ids();
@@ -359,7 +387,7 @@ TEST_F(UnprobedDirectoryTest, RestoredVmStartsOnNoOtherHostBeforeTheFirstListing
 }
 
 // Release 0.4.0 records no last host.
-TEST_F(UnprobedDirectoryTest, BackupWithoutLastHostsBootsNoOtherCopy) {
+TEST_F(Version2PinTest, BackupWithoutLastHostsBootsNoOtherCopy) {
   const auto restore_cluster = [&] {
     cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
     backup.clear_local_disks();
@@ -380,7 +408,7 @@ TEST_F(UnprobedDirectoryTest, BackupWithoutLastHostsBootsNoOtherCopy) {
   EXPECT_EQ(located_cluster.locate_vm("db"), "r2-h1");
 }
 
-TEST_F(UnprobedDirectoryTest, BackupOfAnEarlierReleaseBootsNoOtherCopy) {
+TEST_F(Version2PinTest, BackupOfAnEarlierReleaseBootsNoOtherCopy) {
   cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
   backup.clear_local_disks();
   backup.clear_host_ids();
@@ -416,12 +444,15 @@ class BlockDeviceTest : public UnprobedDirectoryTest {
              fmt::format("libvirt_xml: \"<domain><devices><disk type='block'><source "
                          "dev='{}'/></disk></devices></domain>\"",
                          path));
+    claim_named_images(*this, "web", "/dev/san/");
     recovers_with_offer(*this, "shared directory /images");
     return locate_vm("web") != "queued";
   }
 };
 
-TEST_F(BlockDeviceTest, VmOnAnUndeclaredSanRecovers) {
+INSTANTIATE_TEST_SUITE_P(FeatureVersions, BlockDeviceTest, testing::Values(2U, 3U));
+
+TEST_P(BlockDeviceTest, VmOnAnUndeclaredSanRecovers) {
   EXPECT_TRUE(recovers_with_device("/dev/san/web"));
 }
 

@@ -65,6 +65,23 @@ const DiskSummary* find_successor(const VmDisks& disks, const cluster_pb::Disk& 
   return successor;
 }
 
+// An edit may have given the local image `previous` another name: as the top image of `successor`,
+// or as one of its backing images in the same directory.
+void presume_local_images(const Image& previous, const DiskSummary& successor, VmDisks& disks) {
+  for (const std::string& source : successor.chain) {
+    if (!WritableDisk{source}.is_resolvable() ||
+        (source != successor.get_top_image() &&
+         describe_image_directory(source) != describe_image_directory(previous.source()))) {
+      continue;
+    }
+    if (Image& image = ensure_image(disks, source); !image.has_resolved()) {
+      image.set_is_local(true);
+      image.set_local_host(previous.local_host());
+      image.set_boot_id(previous.boot_id());
+    }
+  }
+}
+
 void supersede_top_images(const DefinitionSummary& summary, VmDisks& disks) {
   for (const cluster_pb::Disk& disk : disks.disks()) {
     Image& image = ensure_image(disks, disk.top_image());
@@ -79,14 +96,8 @@ void supersede_top_images(const DefinitionSummary& summary, VmDisks& disks) {
         image.set_superseded_by(successor->get_top_image());
       }
     }
-    // An edit may have given the same disk another name.
-    if (successor != nullptr && image.is_local() &&
-        WritableDisk{successor->get_top_image()}.is_resolvable()) {
-      if (Image& next = ensure_image(disks, successor->get_top_image()); !next.has_resolved()) {
-        next.set_is_local(true);
-        next.set_local_host(image.local_host());
-        next.set_boot_id(image.boot_id());
-      }
+    if (successor != nullptr && image.is_local()) {
+      presume_local_images(image, *successor, disks);
     }
   }
 }
