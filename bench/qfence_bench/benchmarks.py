@@ -17,7 +17,7 @@ from .boot_storm import measure_boot_storm, measure_mixed_boot_storm, measure_qe
 from .definitions import generate_fleet_rules
 from .failover import measure_failover, measure_fault_mix
 from .stages import measure_stages
-from .stored_data import measure_large_state, measure_small_state
+from .stored_data import measure_large_import, measure_large_state, measure_small_state
 from .trial import FAST_LEASE_MS, Measurement, PromiseViolation, Trial
 
 P99_OVERHEAD = "overhead, p99"
@@ -194,6 +194,7 @@ BENCHMARKS: dict[str, Callable[[Trial], Iterator[Measurement]]] = {
     "admission": measure_admission,
     "small-state": measure_small_state,
     "large-state": measure_large_state,
+    "large-import": measure_large_import,
     "election": measure_election,
     "blackout": measure_blackout,
     "delay": measure_delay,

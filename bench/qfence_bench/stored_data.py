@@ -1,22 +1,28 @@
 """The writing commands, restarts and a recovery, beside many stored definitions."""
 
+import itertools
 import os
 import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from qfence_lab.console import Console
 from qfence_lab.fleet import make_small_fleet
+from qfence_lab.http_client import Exchange
 from qfence_lab.live import LiveLab
+from qfence_lab.schema import Table
 
-from .definitions import format_domain, write_inventory
+from .definitions import format_domain, generate_rules, generate_vms, write_inventory
 from .trial import Measurement, PromiseViolation, Trial
 
 HOST_COUNT = 4
 RUNNING_VM_COUNT = 12
 TIMEOUT_S = 1200
+BATCH_VM_COUNT = 1000
+LARGE_VM_COUNT = 99_980
 
 
 def read_cpu_s(pid: int) -> float:
@@ -75,12 +81,43 @@ class StoredDataRun:
             self._lab.get_json(f"/v1/vms/guest-{self._vm_count - 1}", via=host, timeout_s=TIMEOUT_S)
         return self.time_call(name, restart_daemon, target_s)
 
+    def import_file(self) -> Measurement:
+        path = self._trial.directory / "first.toml"
+        write_inventory(self._trial.random, self._vm_count, path)
+        measurement = self.time_command("vm apply, all new", f"vm apply {path}")
+        path.unlink()
+        return measurement
+
+    def import_batches(self) -> Measurement:
+        """Sends one request at a time through each follower."""
+        vms = generate_vms(self._trial.random, self._vm_count)
+        lock = threading.Lock()
+
+        def send_inventory(host: str, inventory: Table) -> None:
+            exchange = self._lab.run_coroutine(self._lab.cluster.client.send_request(
+                self._lab.hosts[host].api_address, Exchange("POST", "/v1/vms/apply", inventory),
+                TIMEOUT_S))
+            if not exchange.is_ok:
+                raise PromiseViolation(f"POST /v1/vms/apply failed: {exchange.get_outcome()}")
+
+        def send_batches(host: str) -> None:
+            while True:
+                with lock:
+                    batch = list(itertools.islice(vms, BATCH_VM_COUNT))
+                if not batch:
+                    return
+                send_inventory(host, {"vms": batch})
+
+        def send_all() -> None:
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(send_batches, set(self._lab.hosts) - {self._lab.get_leader()}))
+            send_inventory(self.find_follower(),
+                           {"rules": list(generate_rules(self._trial.random, self._vm_count))})
+        return self.time_call("API: add all, by three hosts", send_all)
+
     def measure_commands(self) -> Iterator[Measurement]:
         directory = self._trial.directory
-        write_inventory(self._trial.random, self._vm_count, directory / "first.toml")
         (directory / "new.xml").write_text(format_domain(self._trial.random, "new", 1024, 10240))
-        yield self.time_command("vm apply, all new", "vm apply {directory}/first.toml")
-        (directory / "first.toml").unlink()
         for name, line in (
                 ("vm add", "vm add new --memory-mib 1024 --vcpus 2 --state stopped "
                            "--libvirt-xml-file {directory}/new.xml"),
@@ -125,12 +162,15 @@ class StoredDataRun:
             editor.join()
 
 
-def _measure_stored_data(trial: Trial, vm_count: int) -> Iterator[Measurement]:
+def _measure_stored_data(trial: Trial, vm_count: int,
+                         import_vms: Callable[[StoredDataRun], Measurement]
+                         ) -> Iterator[Measurement]:
     trial.directory.mkdir(parents=True)
     lab = LiveLab(make_small_fleet(HOST_COUNT, vm_count=RUNNING_VM_COUNT), trial.directory / "lab",
                   Console(is_quiet=True))
     try:
         run = StoredDataRun(trial, lab, vm_count)
+        yield import_vms(run)
         yield from run.measure_commands()
         run.fail_host_during_edits()
         yield run.time_command("vm remove, every VM", "vm remove --tag stored")
@@ -145,9 +185,14 @@ def _measure_stored_data(trial: Trial, vm_count: int) -> Iterator[Measurement]:
 
 def measure_small_state(trial: Trial) -> Iterator[Measurement]:
     """the writing commands beside 3,200 definitions of 10 KiB and 320 rules"""
-    return _measure_stored_data(trial, 3200)
+    return _measure_stored_data(trial, 3200, StoredDataRun.import_file)
 
 
 def measure_large_state(trial: Trial) -> Iterator[Measurement]:
     """the same at the limits: 100,000 definitions and 10,000 rules; needs 16 GiB"""
-    return _measure_stored_data(trial, 99_980)
+    return _measure_stored_data(trial, LARGE_VM_COUNT, StoredDataRun.import_batches)
+
+
+def measure_large_import(trial: Trial) -> Iterator[Measurement]:
+    """the same, but one `vm apply` of a 1 GB file stores the definitions"""
+    return _measure_stored_data(trial, LARGE_VM_COUNT, StoredDataRun.import_file)
