@@ -27,9 +27,9 @@ PURE_HEADERS = set("""
     cstring deque filesystem functional initializer_list iterator limits list map memory numeric
     optional queue random ranges set span stdexcept string string_view tuple type_traits
     unordered_map unordered_set utility variant vector
-    boost/crc.hpp boost/dynamic_bitset/dynamic_bitset.hpp
+    boost/crc.hpp boost/dynamic_bitset/dynamic_bitset.hpp boost/pfr/tuple_size.hpp
     boost/uuid/name_generator_sha1.hpp boost/uuid/uuid_io.hpp
-    fmt/format.h fmt/ranges.h pugixml.hpp tl/expected.hpp zstd.h""".split())
+    fmt/format.h fmt/ranges.h pugixml.hpp tl/expected.hpp zlib.h zstd.h""".split())
 PURE_HEADER_PREFIXES = ("boost/container/", "boost/preprocessor/", "boost/smart_ptr/",
                         "google/protobuf/", "nlohmann/")
 # The impure names that PURE_HEADERS declare, also transitively.

@@ -7,8 +7,10 @@
 
 #include "base/check.h"
 #include "cluster_model/cluster_model.h"
+#include "core/log/compression.h"
 #include "core/log/state_configuration.h"
 #include "core/node/node.h"
+#include "core/routing/request_compression.h"
 
 namespace qfence {
 
@@ -77,6 +79,25 @@ class MeasuredCluster {
     return load_ms;
   }
 
+  // The followers store the entry of `command`, but lose their leader before it commits.
+  void fail_leader_during_change(cluster_pb::Command command) {
+    const auto leader = std::ranges::find_if(
+        hosts_, [](const MeasuredHost& host) { return host.node->get_raft().is_leader(); });
+    const RaftNode& raft = hosts_[find_follower()].node->get_raft();
+    submit_change(std::move(command));
+    while (raft.get_last_index() == raft.get_commit_index() ||
+           get_uncompressed_size(raft.get_entry(raft.get_last_index()).payload) < 1000) {
+      run_round();
+    }
+    isolated_host_ = &*leader;
+    for (outcome_.reset(); !outcome_;) {
+      run_round();
+    }
+    QFENCE_CHECK(outcome_->has_value(), "the change failed: {}", outcome_->error().message);
+    isolated_host_ = nullptr;
+    wait_for_replicas();
+  }
+
   // The leader's lease layer reports that the hosts of `rack` have failed. One report causes their
   // revocations, and the next one their fences.
   void report_failure(std::string_view rack) {
@@ -139,6 +160,7 @@ class MeasuredCluster {
   void submit_change(cluster_pb::Command command) {
     MeasuredHost& host = hosts_[find_follower()];
     ChangeRequest request{std::move(command)};
+    compress_large_inventory(host.node->get_state(), request);  // The API's thread does this.
     run_step(host, [&] {
       host.node->submit_change(RequestId(++request_count_), std::move(request), now_);
     });
@@ -178,8 +200,9 @@ class MeasuredCluster {
       apply_write_batch(host.disk, *output.write);
       host.node->handle_persisted(output.write->sequence, now_);
     }
-    std::erase_if(output.messages,
-                  [](const PeerMessage& message) { return message.to.get_value() > kHostCount; });
+    std::erase_if(output.messages, [&](const PeerMessage& message) {
+      return message.to.get_value() > kHostCount || &host == isolated_host_;
+    });
     for (PeerMessage& message : output.messages) {
       hosts_.at(message.to.get_value() - 1)
           .inbox.emplace_back(HostId(index + 1), std::move(message.bytes));
@@ -194,6 +217,10 @@ class MeasuredCluster {
             cpu_ms;
       }
       Node::handle_completed_task(*task);
+    }
+    if (const auto& check = output.admission_check) {
+      check->compute_verdicts();
+      host.node->handle_completed_check(check->term);
     }
     for (const RequestOutcome& outcome : output.outcomes) {
       outcome_ = outcome.status;
@@ -216,6 +243,7 @@ class MeasuredCluster {
   }
 
   std::array<MeasuredHost, kHostCount> hosts_;
+  const MeasuredHost* isolated_host_ = nullptr;  // What it sends is lost.
   MonotonicTime now_{1s};
   std::uint64_t seed_ = 0;
   std::uint64_t request_count_ = 0;

@@ -1,6 +1,8 @@
 // Measures the longest step of a node's thread, which also fences, while a cluster stores and edits
 // many definitions, and while it recovers a rack.
 
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 #include <thread>
 
@@ -39,7 +41,7 @@ std::string make_sized_domain(const std::string& name, std::size_t index, std::s
 struct StepOptions {
   std::size_t vm_count = 100'000;
   std::size_t xml_bytes = 10'240;
-  std::size_t request_mib = 4;
+  std::size_t request_mib = 16;
   int host_count = 2000;
   double max_step_ms = 50;
   std::vector<std::string> parts = {"definitions", "plans"};
@@ -95,6 +97,18 @@ void measure_definitions(const StepOptions& options, StageTable& table) {
   const auto report_stage = [&](std::string_view name) { table.report_stage(name, cluster); };
   add_vms(cluster, options);
   report_stage("add the VMs");
+  cluster_pb::Command rules;
+  for (std::size_t index = 0; index + 10 <= options.vm_count; index += 10) {
+    cluster_pb::Rule& rule = *rules.mutable_apply_vms()->add_rules();
+    rule.set_name(fmt::format("rule-{}", index));
+    rule.set_kind(cluster_pb::Rule::START_AFTER);
+    rule.add_after(fmt::format("vm-{}", index));
+    for (std::size_t offset = 1; offset < 4; ++offset) {
+      rule.add_vms(fmt::format("vm-{}", index + offset));
+    }
+  }
+  cluster.commit_change(std::move(rules));
+  report_stage("add a rule for each 10");
   for (const auto& [name, text] :
        {std::pair("edit one VM", "change_vms { action: SET vms: 'vm-1' fields { priority: 1 } }"),
         std::pair("edit every VM",
@@ -105,6 +119,9 @@ void measure_definitions(const StepOptions& options, StageTable& table) {
     cluster.commit_change(parse_command(text));
     report_stage(name);
   }
+  cluster.fail_leader_during_change(
+      parse_command("change_vms { action: SET tag: 'production' fields { priority: 800 } }"));
+  report_stage("edit, and a new leader");
   const double load_ms = cluster.restart_follower(false);
   report_stage("restart");
   fmt::print("{:<26} {:.0f} ms before the first step\n", "", load_ms);
@@ -167,7 +184,7 @@ bool run_step_benchmark(const StepOptions& options) {
 int main(int argument_count, char** arguments) try {
   CLI::App application("Fails if a step of a node's thread exceeds --max-step-ms.");
   qfence::StepOptions options;
-  application.add_option("--vms", options.vm_count)->check(CLI::Range(2, 100'000));
+  application.add_option("--vms", options.vm_count)->check(CLI::Range(20, 100'000));
   application.add_option("--xml-bytes", options.xml_bytes)->check(CLI::Range(1000, 65'000));
   application.add_option("--request-mib", options.request_mib)->check(CLI::Range(1, 48));
   application.add_option("--hosts", options.host_count, "Of the plans")
@@ -177,6 +194,7 @@ int main(int argument_count, char** arguments) try {
   CLI11_PARSE(application, argument_count, arguments);
   // libstdc++ and malloc omit atomic operations until the process has created a thread.
   std::thread([] {}).join();
+  ::mallopt(M_MXFAST, 0);  // As in qfenced.
   return qfence::run_step_benchmark(options) ? EXIT_SUCCESS : EXIT_FAILURE;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "qfence-step-bench: %s\n", error.what());

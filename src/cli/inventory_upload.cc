@@ -16,8 +16,9 @@ namespace qfence::cli {
 namespace {
 
 constexpr std::size_t kMaxRequestBytes = std::size_t{48} << 20;
-// A host copies a request a few times on the thread that also fences.
-constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
+// Each batch costs a pass over the stored VMs, but other changes wait while the leader evaluates
+// one.
+constexpr std::size_t kMaxBatchBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxBatchVmCount = 10'000;  // Their names fit in a body of 1 MiB.
 constexpr const char* kApplyTarget = "/v1/vms/apply";
 
@@ -235,7 +236,8 @@ class BatchUpload {
           invocation_.fetch_json({.method = "POST",
                                   .target = append_query(kApplyTarget, "dry_run", "true"),
                                   .body = dump_json(make_apply_body(invocation_, part)),
-                                  .is_read_only = true});
+                                  .is_read_only = true,
+                                  .is_validation_only = !is_dry_run_});
       if (!response) {
         return tl::unexpected(locate_errors(invocation_, part, response.error()));
       }

@@ -18,6 +18,8 @@ namespace {
 
 // While the node thread is this far behind, its datagrams are dropped.
 constexpr std::size_t kMaxPendingTaskCount = 8192;
+// The first verdict of a batch waits this long for the further ones.
+constexpr Duration kMaxAdmissionBatchTime = 3ms;
 constexpr const char* kUnopenedStateFault =
     "the state directory cannot be opened; the log of qfenced has the cause";
 
@@ -354,7 +356,8 @@ void Daemon::apply_node_output() {
     lease_->publish_view(output.lease_view);
   }
   lease_->set_applied_index(node_.get_state().get_revision());
-  event_log_.record_output(output);
+  SharedEventList events = std::make_shared<const EventList>(std::move(output.events));
+  event_log_.record_output(output, events);
   event_log_.flush_rows();
 
   for (const PeerMessage& message : output.messages) {
@@ -380,18 +383,18 @@ void Daemon::apply_node_output() {
   if (output.snapshot_revision.is_set()) {
     api_.publish_snapshot(output.snapshot_revision);
   }
-  if (!output.events.empty()) {
-    api_.publish_events(std::move(output.events));
+  if (!events->empty()) {
+    api_.publish_shared_events(std::move(events));
   }
   update_witness_status();
   status_log_.log_changes(backend_.get_published_view());
 }
 
-void Daemon::start_admission_check(std::shared_ptr<const AdmissionCheck> check) {
+void Daemon::start_admission_check(std::shared_ptr<AdmissionCheck> check) {
   admission_worker_.post_task([this, check = std::move(check)] {
-    tasks_.post_task([this, term = check->term, verdict = check->compute_verdict()] {
-      node_.handle_admission_verdict(term, verdict);
-    });
+    const MonotonicTime deadline = read_monotonic_time() + kMaxAdmissionBatchTime;
+    check->compute_verdicts([&] { return read_monotonic_time() < deadline; });
+    tasks_.post_task([this, term = check->term] { node_.handle_completed_check(term); });
   });
 }
 

@@ -53,7 +53,7 @@ class Daemon {
   void update_witness_status();
   void apply_node_output();
   void submit_write(WriteBatch batch);
-  void start_admission_check(std::shared_ptr<const AdmissionCheck> check);
+  void start_admission_check(std::shared_ptr<AdmissionCheck> check);
   void start_background_task(TaskPointer task);
   void flush_transport();
 

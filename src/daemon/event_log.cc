@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <span>
+
 #include "base/os/files.h"
 
 namespace qfence {
@@ -10,6 +12,7 @@ namespace {
 // Linux writes a dirty page back within 35 s by default.
 constexpr Duration kRecentEventPeriod = 40s;
 constexpr std::size_t kMaxRecentEventCount = 8192;
+constexpr std::size_t kMaxEventCountPerStep = 1024;
 constexpr Duration kEventWriteTimeout = 100ms;
 
 Status open_event_file(const std::filesystem::path& path, FileDescriptor& file) {
@@ -46,27 +49,37 @@ void EventLog::reopen_file() {
   writer_.submit_write(reopen, kEventWriteTimeout);
 }
 
-void EventLog::record_output(const NodeOutput& output) {
+void EventLog::record_output(const NodeOutput& output, const SharedEventList& events) {
   if (output.elected_term) {
     write_log(LogLevel::kInfo, "elected", {{"term", output.elected_term->get_value()}});
     add_row("host", {{"host", host_name_},
                      {"event", "elected"},
                      {"reason", fmt::format("term {}", *output.elected_term)}});
-    for (const auto& [time, event] : recent_events_) {
-      record_event(event, time, /*is_repeated=*/true);
-    }
-  }
-  for (const ClusterEvent& event : output.events) {
-    const Duration time = read_clock(CLOCK_MONOTONIC);
-    if (output.are_events_from_leader) {
-      record_event(event, time, /*is_repeated=*/false);
-    }
-    if (!path_.empty()) {
-      recent_events_.emplace_back(time, event);
-      while (recent_events_.size() > kMaxRecentEventCount ||
-             recent_events_.front().first < time - kRecentEventPeriod) {
-        recent_events_.pop_front();
+    record_events(recent_events_.size(), [this, recent_events = recent_events_] {
+      std::string rows;
+      for (const auto& [time, event] : recent_events) {
+        rows += format_event(event, time, /*is_repeated=*/true);
       }
+      return rows;
+    });
+  }
+  const Duration time = read_clock(CLOCK_MONOTONIC);
+  if (output.are_events_from_leader && !events->empty()) {
+    record_events(events->size(), [this, events, time] {
+      std::string rows;
+      for (const ClusterEvent& event : *events) {
+        rows += format_event(event, time, /*is_repeated=*/false);
+      }
+      return rows;
+    });
+  }
+  const std::size_t recent_count =
+      path_.empty() ? 0 : std::min(events->size(), kMaxRecentEventCount);
+  for (const ClusterEvent& event : std::span(*events).last(recent_count)) {
+    recent_events_.emplace_back(time, event);
+    while (recent_events_.size() > kMaxRecentEventCount ||
+           recent_events_.front().first < time - kRecentEventPeriod) {
+      recent_events_.pop_front();
     }
   }
   for (const InstanceCommand& command : output.instance_commands) {
@@ -116,33 +129,51 @@ void EventLog::flush_rows() {
   if (rows_.empty()) {
     return;
   }
-  const auto write_rows = [this, rows = std::exchange(rows_, {})] {
-    if (const Status status = write_all(file_.get(), rows); !status) {
-      write_log(LogLevel::kWarning, "event_log rows were lost",
-                {{"error", status.error().message}});
-    }
-    return Status();
-  };
-  writer_.submit_write(write_rows, kEventWriteTimeout);
+  writer_.submit_write([this, rows = std::exchange(rows_, {})] { return write_rows(rows); },
+                       pending_batch_count_ == 0 ? kEventWriteTimeout : 0s);
 }
 
-void EventLog::record_event(const ClusterEvent& event, Duration time, bool is_repeated) {
-  if ((!event.vm.empty() && path_.empty()) || is_readiness_event(event)) {
+Status EventLog::write_rows(const std::string& rows) const {
+  if (const Status status = write_all(file_.get(), rows); !status) {
+    write_log(LogLevel::kWarning, "event_log rows were lost", {{"error", status.error().message}});
+  }
+  return {};
+}
+
+void EventLog::record_events(std::size_t event_count, std::function<std::string()> format_rows) {
+  if (event_count <= kMaxEventCountPerStep) {
+    rows_ += format_rows();
     return;
+  }
+  flush_rows();
+  // The batch also ends if the writer drops it.
+  const auto end_batch = [](std::atomic<int>* count) { --*count; };
+  ++pending_batch_count_;
+  writer_.submit_write(
+      [this, format_rows = std::move(format_rows),
+       batch = std::shared_ptr<std::atomic<int>>(&pending_batch_count_, end_batch)] {
+        const std::string rows = format_rows();
+        return rows.empty() ? Status() : write_rows(rows);
+      });
+}
+
+std::string EventLog::format_event(const ClusterEvent& event, Duration time,
+                                   bool is_repeated) const {
+  if ((!event.vm.empty() && path_.empty()) || is_readiness_event(event)) {
+    return {};
   }
   const std::string reason = describe_reason(event);
   const LogField revision{"revision", event.revision.get_value()};
   if (!event.vm.empty()) {
     const bool is_removed = event.kind == ClusterEventKind::kVmRemoved;
-    add_row("vm",
-            {revision,
-             {"vm", event.vm},
-             {"host", event.host},
-             {"state", is_removed ? "removed" : get_state_name(event.state)},
-             {"epoch", event.epoch.get_value()},
-             {"reason", reason}},
-            time);
-    return;
+    return format_row("vm",
+                      {revision,
+                       {"vm", event.vm},
+                       {"host", event.host},
+                       {"state", is_removed ? "removed" : get_state_name(event.state)},
+                       {"epoch", event.epoch.get_value()},
+                       {"reason", reason}},
+                      time);
   }
   LogFields fields{revision, {"event", get_event_name(event.kind)}, {"reason", reason}};
   if (!event.host.empty()) {
@@ -152,20 +183,20 @@ void EventLog::record_event(const ClusterEvent& event, Duration time, bool is_re
   if (!is_repeated) {
     write_log(LogLevel::kInfo, "committed", fields);
   }
-  add_row(event.host.empty() ? "cluster" : "host", fields, time);
+  return format_row(event.host.empty() ? "cluster" : "host", fields, time);
 }
 
-void EventLog::add_row(std::string_view type, LogFields fields, Duration time) {
-  constexpr std::size_t kMaxBufferedBytes = 60'000;
+std::string EventLog::format_row(std::string_view type, LogFields fields, Duration time) const {
   if (path_.empty()) {
-    return;
+    return {};
   }
   const auto time_ns = static_cast<std::uint64_t>(time.count());
   fields.insert(fields.begin(), {{"time_ns", time_ns}, {"source", host_name_}, {"type", type}});
-  rows_ += format_json_object(fields) + '\n';
-  if (rows_.size() > kMaxBufferedBytes) {
-    flush_rows();
-  }
+  return format_json_object(fields) + '\n';
+}
+
+void EventLog::add_row(std::string_view type, LogFields fields) {
+  rows_ += format_row(type, std::move(fields), read_clock(CLOCK_MONOTONIC));
 }
 
 }  // namespace qfence

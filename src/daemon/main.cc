@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -72,6 +73,9 @@ Status run_daemon(const DaemonCommandLine& command_line) {
     });
   }
   configure_log(config->log_level);
+  // A large change frees millions of small blocks. With fast bins, a later allocation of any thread
+  // merges them all at once (journal/stored-definitions.md).
+  ::mallopt(M_MXFAST, 0);
   raise_descriptor_limit();
   reserve_descriptor_table(4096);
   std::signal(SIGPIPE, SIG_IGN);

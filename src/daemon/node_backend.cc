@@ -1,6 +1,7 @@
 #include "daemon/node_backend.h"
 
 #include "base/os/clock.h"
+#include "core/routing/request_compression.h"
 
 namespace qfence {
 
@@ -10,6 +11,9 @@ NodeBackend::NodeBackend(HostId self, Node& node, TaskQueue& node_tasks)
       view_{.state = {std::shared_ptr<void>(), &node.get_state()}, .self = self} {}
 
 void NodeBackend::submit_observed_change(ChangeRequest request, ChangeCallback done) {
+  if (request.command.has_apply_vms()) {
+    compress_large_inventory(*get_local_state(), request);
+  }
   node_tasks_.post_task([this, request = std::move(request), done = std::move(done)]() mutable {
     node_.submit_change(register_callback(std::move(done)), std::move(request),
                         read_monotonic_time());

@@ -17,7 +17,8 @@ ApiHarness::PendingResponse ApiHarness::start_request(const std::string& request
                       .authorization = token.empty() ? "" : "Bearer " + token,
                       .idempotency_key = idempotency_key,
                       .if_match = if_match,
-                      .prefers_headroom_check = prefers_headroom_check};
+                      .prefers_headroom_check = prefers_headroom_check,
+                      .prefers_validation_only = prefers_validation_only};
   auto pending = std::make_shared<std::optional<HttpResponse>>();
   const Responder respond = [pending](HttpResponse response) { *pending = std::move(response); };
   if (const auto admission = service.admit_request(request)) {

@@ -36,6 +36,7 @@ class ApiHarness : public Scheduler {
   std::string idempotency_key;
   std::string if_match;
   bool prefers_headroom_check = false;
+  bool prefers_validation_only = false;
   // What each reading adds to its clock, and so what a measured computation appears to cost.
   Duration time_step{};
   Duration cpu_time_step{};

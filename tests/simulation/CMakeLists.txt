@@ -21,7 +21,7 @@ endforeach()
 target_compile_definitions(qfence_instrumented_core PUBLIC QFENCE_SIMULATION)
 target_include_directories(qfence_instrumented_core PUBLIC ${CMAKE_CURRENT_BINARY_DIR}/src ..)
 target_link_libraries(qfence_instrumented_core PUBLIC qfence_routing_proto qfence_storage_proto qfence_agent_proto fmt::fmt tl::expected
-                                                      qfence_lease_proto qfence_domain_xml qfence_json PkgConfig::Zstd)
+                                                      qfence_lease_proto qfence_domain_xml qfence_json PkgConfig::Zlib PkgConfig::Zstd)
 
 qfence_add_library(simulation qfence_instrumented_core)
 target_include_directories(qfence_simulation BEFORE PUBLIC ${CMAKE_CURRENT_BINARY_DIR}/src)

@@ -91,6 +91,7 @@ SimulationOptions add_short_lease(SimulationOptions options) {
 DaemonOptions add_background_tasks(DaemonOptions options, std::uint64_t seed) {
   Random random(seed ^ 0x7a5c);
   options.max_step_work_bytes = random.draw_element<std::size_t>({128, 400, 2000});
+  options.max_uncompressed_request_bytes = options.max_step_work_bytes / 4;
   options.max_task_time = random.draw_element<Duration>({2ms, 20ms, 200ms});
   return options;
 }

@@ -1,5 +1,6 @@
 #include "simulation/simulated_cluster.h"
 
+#include "core/routing/request_compression.h"
 #include "core/state/commands.h"
 #include "core/state/founding.h"
 #include "simulation/upgrade_checker.h"
@@ -110,8 +111,11 @@ RequestId SimulatedCluster::submit_change(HostId via, const cluster_pb::Command&
     environment_.trace_event("request {} via host {}: {} {}", id, via, get_operation_name(command),
                              describe_subject(command));
   }
+  const std::size_t max_bytes = options_.daemon.max_uncompressed_request_bytes;
   get_host(via).get_daemon().run_on_node([=](Node& node, MonotonicTime now) {
-    node.submit_change(id, {command, "operator", idempotency_key}, now);
+    ChangeRequest request{command, "operator", idempotency_key};
+    compress_large_inventory(node.get_state(), request, max_bytes);
+    node.submit_change(id, std::move(request), now);
   });
   return id;
 }

@@ -161,7 +161,10 @@ void SimulatedDaemon::run_node_step() {
   if (output.admission_check) {
     node_thread_.post_task(environment_.random.draw_duration(1ms, 400ms),
                            [this, check = output.admission_check] {
-                             node_->handle_admission_verdict(check->term, check->compute_verdict());
+                             // Some checks end early, as slow ones do.
+                             std::uint64_t count = check->state.get_revision().get_value();
+                             check->compute_verdicts([&] { return ++count % 8 != 0; });
+                             node_->handle_completed_check(check->term);
                            });
   }
   for (const TaskPointer& task : output.tasks) {

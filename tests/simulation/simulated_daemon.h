@@ -18,6 +18,7 @@ struct DaemonOptions {
   PacingOptions pacing;
   std::uint32_t shard_count = 0;  // Of the block service.
   std::size_t max_step_work_bytes = kMaxStepWorkBytes;
+  std::size_t max_uncompressed_request_bytes = SIZE_MAX;
   Duration min_task_time = 100us;  // Of a BackgroundTask.
   Duration max_task_time = 20ms;
   bool is_state_compared = true;  // With that of the other hosts, which dominates a large cluster.

@@ -16,6 +16,7 @@ struct ClientRequest {
   std::string idempotency_fingerprint;
   // Marks a request other than GET that stores nothing, so that its outcome is never unknown.
   bool is_read_only = false;
+  bool is_validation_only = false;  // A dry run that needs no warnings and no preview.
   // If set, it receives the body of a successful response as it arrives, with no overall timeout.
   std::function<void(std::string_view)> on_body_chunk;
 

@@ -104,6 +104,8 @@ class Attempt {
     }
     if (request_.is_change()) {
       add_header("Prefer: check-headroom");
+    } else if (request_.is_validation_only) {
+      add_header("Prefer: validate-only");
     }
     if (!request_.idempotency_key.empty()) {
       add_header("Idempotency-Key: " + request_.idempotency_key);

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
+#include "base/os/threads.h"
 #include "base/text.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
@@ -35,7 +36,6 @@ void InventoryBuilder::add_vm(std::size_t line, cluster_pb::VmSpec vm) {
   if (!check_status(line, validate_vm_spec(vm))) {
     return;
   }
-  definition_error_count_ += check_status(line, check_libvirt_xml(line, vm)) ? 0 : 1;
   if (check_status(line, register_name("VM", vm.name(), line, kMaxVmCount, vm_lines_))) {
     inventory_.vms.push_back(std::move(vm));
     inventory_.vm_lines.push_back(line);
@@ -43,45 +43,66 @@ void InventoryBuilder::add_vm(std::size_t line, cluster_pb::VmSpec vm) {
 }
 
 // The cluster makes the corrections, when it runs the same check.
-Status InventoryBuilder::check_libvirt_xml(std::size_t line, const cluster_pb::VmSpec& vm) {
+InventoryBuilder::XmlFindings InventoryBuilder::inspect_xml(const cluster_pb::VmSpec& vm) {
   if (vm.libvirt_xml().empty()) {
     return {};
   }
   Result<CheckedDefinition> checked = check_name_spelling(vm.libvirt_xml()).and_then([&] {
     return check_definition(vm.libvirt_xml(), get_definition_context(vm));
   });
-  if (const std::string uuid = get_domain_uuid(vm.libvirt_xml()); checked && !uuid.empty()) {
-    if (const auto [owner, is_new] = names_by_uuid_.emplace(uuid, vm.name()); !is_new) {
-      checked = make_uuid_conflict(uuid, owner->second);
+  if (!checked) {
+    return {tl::unexpected(checked.error())};
+  }
+  return {{},
+          std::move(checked->corrections),
+          get_domain_uuid(vm.libvirt_xml()),
+          collect_disk_images(vm)};
+}
+
+void InventoryBuilder::check_definitions() {
+  constexpr std::size_t kVmsPerTask = 256;
+  const std::vector<cluster_pb::VmSpec>& vms = inventory_.vms;
+  std::vector<XmlFindings> findings(vms.size());
+  run_loop_in_parallel(vms.size() / kVmsPerTask + 1, [&](std::size_t task) {
+    for (std::size_t index = task * kVmsPerTask;
+         index < std::min(vms.size(), (task + 1) * kVmsPerTask); ++index) {
+      findings[index] = inspect_xml(vms[index]);
+    }
+  });
+  for (std::size_t index = 0; index < vms.size(); ++index) {
+    const std::string& name = vms[index].name();
+    const std::size_t line = inventory_.vm_lines[index];
+    if (const Status status = check_conflicts(name, findings[index]); !status) {
+      check_status(line,
+                   make_error(status.error().code, "VM {}: {}", name, status.error().message));
+      ++definition_error_count_;
+      continue;
+    }
+    for (const std::string& correction : findings[index].corrections) {
+      inventory_.corrections.push_back(
+          fmt::format("{}:{}: VM {}: {}", source_name_, line, name, sanitize_text(correction)));
     }
   }
-  if (const Status status = checked.and_then([&](const auto&) { return claim_disks(vm); });
-      !status) {
-    return make_error(status.error().code, "VM {}: {}", vm.name(), status.error().message);
-  }
-  for (const std::string& correction : checked->corrections) {
-    inventory_.corrections.push_back(
-        fmt::format("{}:{}: VM {}: {}", source_name_, line, vm.name(), sanitize_text(correction)));
-  }
-  return {};
 }
 
 // As an empty cluster would, in which no VM has run.
-Status InventoryBuilder::claim_disks(const cluster_pb::VmSpec& vm) {
-  if (vm_lines_.contains(vm.name())) {
-    return {};  // The repeated name is the error.
+Status InventoryBuilder::check_conflicts(const std::string& name, const XmlFindings& findings) {
+  QFENCE_RETURN_IF_ERROR(findings.status);
+  if (!findings.uuid.empty()) {
+    if (const auto [owner, is_new] = names_by_uuid_.emplace(findings.uuid, name); !is_new) {
+      return make_uuid_conflict(findings.uuid, owner->second);
+    }
   }
   const VmId id(claimant_names_.size() + 1);
-  const WritableDiskSet disks = collect_disk_images(vm);
-  for (const WritableDisk& disk : disks) {
+  for (const WritableDisk& disk : findings.claims) {
     if (const VmId other =
             disk_claims_.find_conflict(id, disk, kFeatureVersion, [](VmId) { return false; });
         other.is_set()) {
       return make_disk_conflict(disk, claimant_names_[other.get_value() - 1]);
     }
   }
-  disk_claims_.add_claims(id, disks);
-  claimant_names_.push_back(vm.name());
+  disk_claims_.add_claims(id, findings.claims);
+  claimant_names_.push_back(name);
   return {};
 }
 
@@ -147,6 +168,7 @@ Status InventoryBuilder::load_libvirt_xml(const std::string& path, cluster_pb::V
 }
 
 Result<Inventory> InventoryBuilder::finish_inventory() {
+  check_definitions();
   if (inventory_.vms.empty() && inventory_.rules.empty() && inventory_.datastores.empty() &&
       inventory_.hosts.empty() && inventory_.webhook_url.empty()) {
     add_warning(1, "the file defines no VM and no rule");

@@ -36,8 +36,18 @@ class InventoryBuilder {
   Result<Inventory> finish_inventory();
 
  private:
-  Status check_libvirt_xml(std::size_t line, const cluster_pb::VmSpec& vm);
-  Status claim_disks(const cluster_pb::VmSpec& vm);
+  // What follows from one VM's libvirt_xml alone.
+  struct XmlFindings {
+    Status status;
+    std::vector<std::string> corrections;
+    std::string uuid;
+    WritableDiskSet claims;
+  };
+
+  static XmlFindings inspect_xml(const cluster_pb::VmSpec& vm);
+  void check_definitions();
+  // Checks the VM against the preceding ones.
+  Status check_conflicts(const std::string& name, const XmlFindings& findings);
 
   std::unordered_map<std::string, std::string> names_by_uuid_;
   DiskClaims disk_claims_;

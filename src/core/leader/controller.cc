@@ -48,10 +48,10 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
 }  // namespace
 
 Controller::Controller(HostId self, RaftNode& raft, BackgroundTasks& tasks,
-                       const ClusterState& applied, MonotonicTime now)
+                       const EntryApplier& applier, MonotonicTime now)
     : raft_(raft),
       term_(raft.get_term()),
-      log_(raft, applied, now),
+      log_(raft, applier, now),
       requests_(self, raft, tasks),
       monitor_(self,
                [&raft](HostId host, MonotonicTime now) {
@@ -68,7 +68,8 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
     return;
   }
   auto& commands = *proposal.mutable_entry()->mutable_commands();
-  if (commands.size() == 1 && is_operator_command(commands[0])) {
+  if (!proposal.compressed_inventory().empty() ||
+      (commands.size() == 1 && is_operator_command(commands[0]))) {
     proposal.mutable_entry()->clear_state_delta();  // Only the leader evaluates.
     requests_.add_request(origin, std::move(proposal), cluster_time_ms);
     return;

@@ -24,7 +24,7 @@ namespace qfence {
 class Controller {
  public:
   // `applied` is the state at raft.get_commit_index().
-  Controller(HostId self, RaftNode& raft, BackgroundTasks& tasks, const ClusterState& applied,
+  Controller(HostId self, RaftNode& raft, BackgroundTasks& tasks, const EntryApplier& applier,
              MonotonicTime now);
 
   void handle_proposal(HostId origin, node_pb::Proposal proposal, std::int64_t cluster_time_ms);

@@ -40,17 +40,17 @@ Result<PreparedRequest> prepare_request_entry(const ClusterState& state, LogPosi
   return evaluate_request(state, position.index, std::move(entry), times)
       .map([&](EvaluatedEntry evaluated) {
         std::string payload = encode_entry(evaluated.entry);
-        return PreparedRequest{std::move(payload), std::make_shared<const PreparedEntry>(
+        return PreparedRequest{std::move(payload), std::make_shared<PreparedEntry>(
                                                        position, std::move(evaluated), state)};
       });
 }
 
-LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied, MonotonicTime now)
-    : raft_(raft), state_(std::move(applied)), initial_time_ms_(state_.get_cluster_time_ms()) {
+LeaderLog::LeaderLog(RaftNode& raft, const EntryApplier& applier, MonotonicTime now)
+    : raft_(raft), state_(applier.get_state()), initial_time_ms_(state_.get_cluster_time_ms()) {
   for (LogIndex index = raft.get_commit_index().get_next(); index <= raft.get_last_index();
        index = index.get_next()) {
-    const cluster_pb::Entry entry = decode_entry(raft.get_entry(index));
-    state_.apply(index, entry);
+    const auto decoded = applier.apply_to_copy(raft.get_entry(index), state_);
+    const cluster_pb::Entry& entry = *decoded;
     // A 0.4.0 leader appends Fenced commit_delay_ms before the fence margin ends. That append
     // preceded `now`, so the margin has ended after this wait.
     raft.postpone_commits(now + from_milliseconds(entry.commit_delay_ms()));
@@ -152,8 +152,8 @@ ApplyResult LeaderLog::append_internal_entry(cluster_pb::Entry entry, const Lead
     return state_.apply(*index, entry);
   }
   // Many entries can commit in one step, which then takes over their states.
-  prepared_.push_back(std::make_shared<const PreparedEntry>(LogPosition{raft_.get_term(), *index},
-                                                            std::move(entry), state_));
+  prepared_.push_back(std::make_shared<PreparedEntry>(LogPosition{raft_.get_term(), *index},
+                                                      std::move(entry), state_));
   state_ = prepared_.back()->state;
   return prepared_.back()->result;
 }

@@ -33,8 +33,8 @@ Result<PreparedRequest> prepare_request_entry(const ClusterState& state, LogPosi
 // only if all earlier ones do, so a decision based on this state needs no wait for a commit.
 class LeaderLog {
  public:
-  // `applied` is the state at raft.get_commit_index().
-  LeaderLog(RaftNode& raft, ClusterState applied, MonotonicTime now);
+  // `applier` is at raft.get_commit_index().
+  LeaderLog(RaftNode& raft, const EntryApplier& applier, MonotonicTime now);
 
   const ClusterState& get_state() const { return state_; }
   // While the log is idle, the two states are equal. This then releases the duplicate records.

@@ -1,22 +1,23 @@
 #include "core/leader/request_preparer.h"
 
 #include "base/instrumentation.h"
+#include "core/state/request_log.h"
 
 namespace qfence {
 
 void RequestPreparer::start_preparation(const ClusterState& state, const HostHealth& health,
-                                        const cluster_pb::Entry& entry, const LeaderTimes& times) {
-  if (result_.task) {
-    return;
-  }
-  request_ = {entry.origin_boot(), entry.request_id()};
+                                        SharedEntry entry, const LeaderTimes& times) {
+  request_ = {entry->origin_boot(), entry->request_id()};
   index_ = raft_.get_last_index().get_next();
   const LogPosition position{raft_.get_term(), index_};
-  result_ =
-      tasks_.start_task(TaskKind::kEntry, [state, health, copy = entry, position, times]() mutable {
-        return prepare_request(state, health, *copy.mutable_commands(0)).and_then([&] {
-          return prepare_request_entry(state, position, std::move(copy), times);
-        });
+  result_ = tasks_.start_task(
+      TaskKind::kEntry, [state, health, entry = std::move(entry), position, times] {
+        cluster_pb::Entry copy = *entry;
+        const Status status = find_earlier_outcome(state.get_data(), copy)
+                                  ? Status()
+                                  : prepare_request(state, health, *copy.mutable_commands(0));
+        return status.and_then(
+            [&] { return prepare_request_entry(state, position, std::move(copy), times); });
       });
 }
 

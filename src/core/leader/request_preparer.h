@@ -10,6 +10,8 @@
 
 namespace qfence {
 
+using SharedEntry = std::shared_ptr<const cluster_pb::Entry>;
+
 // Prepares the entry of one large request at a time in a background task. The result is valid only
 // at the end of the log that the task saw. So what can wait does, and a revocation or a fence is
 // appended at once and the task repeated.
@@ -22,9 +24,10 @@ class RequestPreparer {
   bool is_preparing(const cluster_pb::Entry& entry) const {
     return is_preparing() && request_ == std::pair(entry.origin_boot(), entry.request_id());
   }
-  // Does nothing while a task exists.
-  void start_preparation(const ClusterState& state, const HostHealth& health,
-                         const cluster_pb::Entry& entry, const LeaderTimes& times);
+  bool has_task() const { return result_.task != nullptr; }
+  // Precondition: !has_task().
+  void start_preparation(const ClusterState& state, const HostHealth& health, SharedEntry entry,
+                         const LeaderTimes& times);
   // Appends or refuses `entry`. Returns nothing unless a valid task for it is complete.
   std::optional<Status> append_if_prepared(const cluster_pb::Entry& entry, LeaderLog& log,
                                            MonotonicTime now);

@@ -5,6 +5,7 @@
 #include "core/leader/voter_change.h"
 #include "core/log/work_estimate.h"
 #include "core/placement/vm_constraint_cache.h"
+#include "core/routing/request_compression.h"
 #include "core/state/commands.h"
 #include "core/state/preconditions.h"
 #include "core/state/request_log.h"
@@ -19,24 +20,37 @@ constexpr std::int64_t kHealthWaitMs = 2500;
 // A request that waits for its admission check is refused before its client's timeout.
 constexpr std::int64_t kMaxAdmissionWaitMs = 4000;
 constexpr std::size_t kMaxWaitingRequestCount = 256;
+// A round trip between the threads takes longer than a typical check, so one serves several.
+constexpr std::size_t kMaxRequestsPerCheck = 32;
 // While requests wait for their checks, automatic moves get one check in this time.
 constexpr std::int64_t kMoveTurnIntervalMs = 5000;
 
 // A retry must get its first outcome, although that outcome changed the entity tags.
-Status check_proposal(const ClusterState& state, const node_pb::Proposal& proposal, bool is_retry) {
-  return is_retry ? Status()
-                  : check_preconditions(state, proposal.entry().commands(0),
-                                        {proposal.token_hash(), proposal.if_match()});
+Status check_proposal(const ClusterState& state, const node_pb::Proposal& proposal,
+                      const cluster_pb::Command& command, bool is_retry) {
+  return is_retry
+             ? Status()
+             : check_preconditions(state, command, {proposal.token_hash(), proposal.if_match()});
 }
 
 // A command that the checked state refuses is appended only so that the log records its refusal. An
 // entry since then may have removed the cause, and the command would then apply without a check.
-Status confirm_verdict(const AdmissionCheck& check, const ClusterState& state,
+Status confirm_verdict(const AdmissionCheck& check, std::size_t index, const ClusterState& state,
                        const HostHealth& health) {
+  const AdmissionCheck::Item& item = check.items[index];
   const bool may_apply_unchecked =
-      !check.predicted_status && state.get_revision() != check.state.get_revision() &&
-      (is_bulk_change(state, check.command) || predict_status(state, health, check.command));
-  return may_apply_unchecked ? check.predicted_status : Status();
+      !item.predicted_status && state.get_revision() != check.state.get_revision() &&
+      (is_bulk_change(state, *item.command) || predict_status(state, health, *item.command));
+  return may_apply_unchecked ? item.predicted_status : *item.verdict;
+}
+
+// Whether the later verdicts of the check may assume the effect of its item.
+bool may_be_admitted(const AdmissionCheck& check, std::size_t index) {
+  if (!check.is_complete) {
+    return true;
+  }
+  const AdmissionCheck::Item& item = check.items[index];
+  return item.predicted_status && item.verdict && *item.verdict;
 }
 
 }  // namespace
@@ -55,6 +69,9 @@ void RequestQueue::add_request(HostId origin, node_pb::Proposal proposal,
   if (is_new) {
     expiries_.emplace_back(proposal.expiry_cluster_time_ms(), key);
     queue_.push_back({origin, std::move(proposal), cluster_time_ms});
+    if (!queue_.back().proposal.compressed_inventory().empty()) {
+      start_decoding(queue_.back());
+    }
   } else if (seen->second) {
     refusals_.emplace_back(origin, *seen->second);
   }
@@ -74,14 +91,54 @@ void RequestQueue::append_requests(LeaderLog& log, const HostHealth& health,
   step_work_bytes_ = 0;
   is_step_due_ = false;
   for (Request& request : std::exchange(queue_, {})) {
+    request.awaits_check = false;
     request.awaits_preparation = false;
     if (times.cluster_time_ms <= request.proposal.expiry_cluster_time_ms() &&
-        (must_yield(request.proposal.entry()) || !process_request(request, log, health, times))) {
+        !advance_request(request, log, health, times)) {
       queue_.push_back(std::move(request));
+      continue;
+    }
+    if (request.check && !request.has_taken_effect &&
+        may_be_admitted(*request.check, request.check_index)) {
+      request.check->is_outdated = true;
+    }
+    if (request.large_entry || request.decoding.task) {
+      tasks_.destroy_in_background(std::move(request));
     }
   }
+  start_due_check(log.get_state(), health, times.cluster_time_ms);
   // What has waited for a preparation gets a step before the next one starts.
   has_preparation_ended_ = preparer_.remove_complete_task();
+}
+
+void RequestQueue::start_decoding(Request& request) {
+  request.decoding = tasks_.start_task(
+      TaskKind::kEntry, [entry = request.proposal.entry(),
+                         bytes = std::move(*request.proposal.mutable_compressed_inventory())] {
+        return decompress_inventory(bytes).map([&](cluster_pb::Command command) -> SharedEntry {
+          auto decoded = std::make_shared<cluster_pb::Entry>(entry);
+          decoded->clear_commands();
+          *decoded->add_commands() = std::move(command);
+          return decoded;
+        });
+      });
+}
+
+bool RequestQueue::advance_request(Request& request, LeaderLog& log, const HostHealth& health,
+                                   const LeaderTimes& times) {
+  if (request.decoding.task) {
+    const Result<SharedEntry>* decoded = request.decoding.find_value();
+    if (decoded == nullptr) {
+      return false;
+    }
+    if (!*decoded) {
+      refuse_request(request, decoded->error());
+      return true;
+    }
+    request.large_entry = **decoded;
+    request.decoding = {};
+  }
+  return !must_yield(request.get_entry()) && process_request(request, log, health, times);
 }
 
 bool RequestQueue::must_yield(const cluster_pb::Entry& entry) {
@@ -95,14 +152,18 @@ bool RequestQueue::must_yield(const cluster_pb::Entry& entry) {
 void RequestQueue::start_due_preparation(const LeaderLog& log, const HostHealth& health,
                                          const LeaderTimes& times) {
   const auto request = std::ranges::find_if(queue_, &Request::awaits_preparation);
-  if (request != queue_.end() && !has_preparation_ended_) {
-    preparer_.start_preparation(log.get_state(), health, request->proposal.entry(), times);
+  if (request != queue_.end() && !has_preparation_ended_ && !preparer_.has_task()) {
+    preparer_.start_preparation(log.get_state(), health, request->share_entry(), times);
   }
 }
 
 bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostHealth& health,
                                    const LeaderTimes& times) {
-  cluster_pb::Entry& entry = *request.proposal.mutable_entry();
+  const cluster_pb::Entry& entry = request.get_entry();
+  const auto prepare_command = [&] {
+    return prepare_request(log.get_state(), health,
+                           *request.proposal.mutable_entry()->mutable_commands(0));
+  };
   const std::uint64_t uncommitted_count =
       raft_.get_last_index().get_value() - raft_.get_commit_index().get_value();
   const bool is_retry = find_earlier_outcome(log.get_state().get_data(), entry).has_value();
@@ -121,7 +182,8 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
                         "cannot add a host that supports only feature_version={}; install qfence "
                         "{} on it, and join again",
                         request.proposal.added_host_feature_version(), QFENCE_VERSION);
-  } else if (const Status check = check_proposal(log.get_state(), request.proposal, is_retry);
+  } else if (const Status check =
+                 check_proposal(log.get_state(), request.proposal, entry.commands(0), is_retry);
              !check) {
     status = check;
   } else if (is_configuration_command(entry.commands(0))) {
@@ -136,31 +198,29 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
       if (!verdict) {
         return false;
       }
-      status = verdict->and_then(
-          [&] { return prepare_request(log.get_state(), health, *entry.mutable_commands(0)); });
+      status = verdict->and_then(prepare_command);
     }
     may_await_health = true;
-  } else if (!is_retry) {
-    // Not for a retry, which must get its first outcome and not a refusal.
+  } else if (!is_retry || request.large_entry) {
+    // A retry must get its first outcome, and not a refusal.
     const auto verdict =
-        entry.commands(0).has_confirm_powered_off()
+        is_retry ? Status()
+        : entry.commands(0).has_confirm_powered_off()
             ? verify_host_silent(request, log.get_state(), health, times.now)
             : obtain_verdict(request, log.get_state(), health, times.cluster_time_ms);
     is_bulk = verdict && *verdict && is_bulk_change(log.get_state(), entry.commands(0));
     if (!verdict || (is_bulk && !stall_notice_.announce_stall(log, times))) {
       return false;
     }
-    if (*verdict && !tasks_.fits_in_step(work_bytes)) {
+    if (*verdict && (request.large_entry || !tasks_.fits_in_step(work_bytes))) {
       prepared_status = preparer_.append_if_prepared(entry, log, times.now);
       request.awaits_preparation = !prepared_status;
       if (request.awaits_preparation) {
         return false;
       }
     }
-    status = verdict->and_then([&] {
-      return prepared_status ? *prepared_status
-                             : prepare_request(log.get_state(), health, *entry.mutable_commands(0));
-    });
+    status =
+        verdict->and_then([&] { return prepared_status ? *prepared_status : prepare_command(); });
   }
   if (status && !prepared_status) {
     step_work_bytes_ += work_bytes;
@@ -174,6 +234,7 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
     stall_notice_.cover_appended_entries(times.now);
   }
   if (status) {
+    request.has_taken_effect = !is_retry;
     raft_.expedite_commit(request.origin, raft_.get_last_index());
   } else {
     refuse_request(request, status.error());
@@ -184,10 +245,16 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
 std::optional<Status> RequestQueue::obtain_verdict(Request& request, const ClusterState& state,
                                                    const HostHealth& health,
                                                    std::int64_t cluster_time_ms) {
-  const cluster_pb::Command& command = request.proposal.entry().commands(0);
-  if (request.has_check_started) {
-    return request.verdict && *request.verdict ? confirm_verdict(*request.check, state, health)
-                                               : request.verdict;
+  const cluster_pb::Command& command = request.get_entry().commands(0);
+  if (const AdmissionCheck* check = request.check.get()) {
+    // An earlier request can have its verdict, and still wait for the stall notice.
+    if (!check->is_complete || std::ranges::count(queue_, request.check, &Request::check) > 0) {
+      return std::nullopt;
+    }
+    if (!check->is_outdated && check->items[request.check_index].verdict) {
+      return confirm_verdict(*check, request.check_index, state, health);
+    }
+    request.check = nullptr;
   }
   if (!is_admission_check_needed(state, command)) {
     return Status();
@@ -199,20 +266,37 @@ std::optional<Status> RequestQueue::obtain_verdict(Request& request, const Clust
         "the leader's queue of admission checks exceeds {} requests or {} ms; retry later",
         kMaxWaitingRequestCount, kMaxAdmissionWaitMs);
   }
-  // An earlier request can have its verdict, and still wait for the stall notice.
-  if (std::ranges::none_of(queue_, &Request::has_check_started) &&
-      !std::exchange(is_check_running_, true)) {
-    if (waiting_move_ && cluster_time_ms >= next_move_turn_ms_) {
-      next_move_turn_ms_ = cluster_time_ms + kMoveTurnIntervalMs;
-      start_move_check(state, health);
-      return std::nullopt;
-    }
-    request.has_check_started = true;
-    due_check_ = std::make_shared<AdmissionCheck>(
-        AdmissionCheck{raft_.get_term(), state, health, command, admission_cache_});
-    request.check = due_check_;
-  }
+  request.awaits_check = true;
   return std::nullopt;
+}
+
+void RequestQueue::start_due_check(const ClusterState& state, const HostHealth& health,
+                                   std::int64_t cluster_time_ms) {
+  if (running_check_ || std::ranges::none_of(queue_, &Request::awaits_check) ||
+      std::ranges::any_of(queue_,
+                          [](const Request& request) { return request.check != nullptr; })) {
+    return;
+  }
+  if (waiting_move_ && cluster_time_ms >= next_move_turn_ms_) {
+    next_move_turn_ms_ = cluster_time_ms + kMoveTurnIntervalMs;
+    start_move_check(state, health);
+    return;
+  }
+  AdmissionCheck& check = start_check(state, health);
+  for (Request& request : queue_) {
+    if (request.awaits_check && check.items.size() < kMaxRequestsPerCheck) {
+      request.check = running_check_;
+      request.check_index = check.items.size();
+      const SharedEntry entry = request.share_entry();
+      check.items.push_back({{entry, &entry->commands(0)}});
+    }
+  }
+}
+
+AdmissionCheck& RequestQueue::start_check(const ClusterState& state, const HostHealth& health) {
+  due_check_ = running_check_ = std::make_shared<AdmissionCheck>(
+      AdmissionCheck{raft_.get_term(), state, health, admission_cache_});
+  return *running_check_;
 }
 
 void RequestQueue::check_move_if_idle(const ClusterState& state, const HostHealth& health,
@@ -221,26 +305,23 @@ void RequestQueue::check_move_if_idle(const ClusterState& state, const HostHealt
     return;
   }
   waiting_move_ = move;
-  if (queue_.empty() && !std::exchange(is_check_running_, true)) {
+  if (queue_.empty() && !running_check_) {
     start_move_check(state, health);
   }
 }
 
 void RequestQueue::start_move_check(const ClusterState& state, const HostHealth& health) {
-  due_check_ = move_check_ = std::make_shared<AdmissionCheck>(AdmissionCheck{
-      raft_.get_term(), state, health, *std::exchange(waiting_move_, {}), admission_cache_});
+  start_check(state, health)
+      .items.push_back(
+          {std::make_shared<const cluster_pb::Command>(*std::exchange(waiting_move_, {}))});
+  move_check_ = running_check_;
 }
 
-void RequestQueue::handle_admission_verdict(Status verdict) {
-  is_check_running_ = false;
+void RequestQueue::handle_completed_check() {
+  std::exchange(running_check_, {})->is_complete = true;
   if (const auto check = std::exchange(move_check_, {})) {
-    move_verdict_.emplace(check->command, verdict ? check->predicted_status : verdict);
-    return;
-  }
-  // The request may have expired. Otherwise it precedes every other request that needs a check.
-  if (const auto request = std::ranges::find_if(queue_, &Request::has_check_started);
-      request != queue_.end()) {
-    request->verdict = std::move(verdict);
+    const AdmissionCheck::Item& item = check->items.front();
+    move_verdict_.emplace(*item.command, *item.verdict ? item.predicted_status : *item.verdict);
   }
 }
 

@@ -20,8 +20,9 @@ namespace qfence {
 // The leader's side of operator requests: appends or refuses each of them once in this term.
 //
 // Invariant: between the start of a request's admission check and its entry, no other request that
-// needs a check is appended. So each verdict accounts for all earlier ones. Other requests, and the
-// controller's own entries, never wait for a check.
+// needs a check is appended, except the earlier ones of the same AdmissionCheck. So each verdict
+// accounts for all earlier ones. Other requests, and the controller's own entries, never wait for a
+// check.
 class RequestQueue {
  public:
   RequestQueue(HostId self, RaftNode& raft, BackgroundTasks& tasks);
@@ -37,11 +38,9 @@ class RequestQueue {
   std::vector<std::pair<HostId, node_pb::Refusal>> take_refusals() {
     return std::exchange(refusals_, {});
   }
-  // Null unless a check is due. The next one starts only after handle_admission_verdict().
-  std::shared_ptr<const AdmissionCheck> take_admission_check() {
-    return std::exchange(due_check_, {});
-  }
-  void handle_admission_verdict(Status verdict);
+  // Null unless a check is due. The next one starts only after handle_completed_check().
+  std::shared_ptr<AdmissionCheck> take_admission_check() { return std::exchange(due_check_, {}); }
+  void handle_completed_check();
   // Starts the admission check of a Plan::unchecked_move. If a request or a check is pending, the
   // move waits for its turn between two requests.
   void check_move_if_idle(const ClusterState& state, const HostHealth& health,
@@ -67,22 +66,43 @@ class RequestQueue {
     HostId origin;
     node_pb::Proposal proposal;
     std::int64_t arrival_cluster_time_ms = 0;
-    bool has_check_started = false;
-    bool awaits_preparation = false;  // As of the latest append_requests().
-    std::shared_ptr<const AdmissionCheck> check;
-    std::optional<Status> verdict;
+    // These two are as of the latest append_requests().
+    bool awaits_check = false;
+    bool awaits_preparation = false;
+    bool has_taken_effect = false;
+    std::shared_ptr<AdmissionCheck> check;
+    std::size_t check_index = 0;  // In check->items.
     std::optional<SilencePoll> silence_poll;
     MonotonicTime first_check_time = MonotonicTime::max();  // Of a configuration command.
+    // For a compressed inventory: the task that decodes it, and then the entry with its command.
+    PendingResult<Result<SharedEntry>> decoding;
+    SharedEntry large_entry;
+
+    const cluster_pb::Entry& get_entry() const {
+      return large_entry ? *large_entry : proposal.entry();
+    }
+    // For a task. It copies only an entry that is not large.
+    SharedEntry share_entry() const {
+      return large_entry ? large_entry
+                         : std::make_shared<const cluster_pb::Entry>(proposal.entry());
+    }
   };
 
   void remove_expired_requests(std::int64_t cluster_time_ms);
-  bool must_yield(const cluster_pb::Entry& entry);
   // Returns false if the request must wait.
+  bool advance_request(Request& request, LeaderLog& log, const HostHealth& health,
+                       const LeaderTimes& times);
+  void start_decoding(Request& request);
+  bool must_yield(const cluster_pb::Entry& entry);
+  // Like advance_request(), for a decoded request that need not yield.
   bool process_request(Request& request, LeaderLog& log, const HostHealth& health,
                        const LeaderTimes& times);
   // Empty while the request must wait for its check, or for that of another request.
   std::optional<Status> obtain_verdict(Request& request, const ClusterState& state,
                                        const HostHealth& health, std::int64_t cluster_time_ms);
+  void start_due_check(const ClusterState& state, const HostHealth& health,
+                       std::int64_t cluster_time_ms);
+  AdmissionCheck& start_check(const ClusterState& state, const HostHealth& health);
   void start_move_check(const ClusterState& state, const HostHealth& health);
   const SilencePoll& continue_poll(Request& request, HostId host, MonotonicTime now);
   // Both are empty while the voters' answers are outstanding.
@@ -105,15 +125,15 @@ class RequestQueue {
   std::map<RequestKey, std::unique_ptr<const node_pb::Refusal>> seen_requests_;
   std::deque<std::pair<std::int64_t, RequestKey>> expiries_;
   std::vector<std::pair<HostId, node_pb::Refusal>> refusals_;
-  std::shared_ptr<const AdmissionCheck> due_check_;
-  std::shared_ptr<const AdmissionCheck> move_check_;
+  std::shared_ptr<AdmissionCheck> due_check_;
+  std::shared_ptr<AdmissionCheck> running_check_;
+  std::shared_ptr<AdmissionCheck> move_check_;
   std::optional<cluster_pb::Command> waiting_move_;
   std::int64_t next_move_turn_ms_ = 0;
   std::optional<std::pair<cluster_pb::Command, Status>> move_verdict_;
   std::vector<node_pb::SilenceQuery> silence_queries_;
   std::uint64_t silence_query_count_ = 0;
   StallNotice stall_notice_{raft_};
-  bool is_check_running_ = false;
   bool needs_other_leader_ = false;
 };
 

@@ -27,6 +27,9 @@ bool is_bulk_change(const ClusterState& state, const cluster_pb::Command& comman
   std::size_t work_bytes = 0;
   for (const cluster_pb::VmSpec& spec : command.apply_vms().vms()) {
     work_bytes += estimate_work_bytes(spec);
+    if (work_bytes >= kMinBulkBytes) {
+      return true;
+    }
   }
   const std::vector<VmId> ids =
       command.has_change_vms()

@@ -39,6 +39,14 @@ PreparedEntry::PreparedEntry(LogPosition log_position, EvaluatedEntry evaluated,
       state(std::move(evaluated.state)),
       result(std::move(evaluated.result)) {}
 
+void append_events(EventList events, EventList& list) {
+  if (list.empty()) {
+    list = std::move(events);
+  } else {
+    list.insert(list.end(), std::move_iterator(events.begin()), std::move_iterator(events.end()));
+  }
+}
+
 void EntryApplier::install_snapshot(LogPosition position, ClusterState state) {
   state_ = std::move(state);
   position_ = position;
@@ -47,16 +55,29 @@ void EntryApplier::install_snapshot(LogPosition position, ClusterState state) {
 
 std::vector<PreparedEntryPointer> EntryApplier::take_obsolete_entries() {
   std::vector<PreparedEntryPointer> obsolete;
-  for (PreparedEntryPointer& prepared : std::exchange(prepared_, {})) {
-    (prepared->position.index <= position_.index ? obsolete : prepared_)
-        .push_back(std::move(prepared));
+  while (!prepared_.empty() && prepared_.begin()->first <= position_.index) {
+    obsolete.push_back(std::move(prepared_.extract(prepared_.begin()).mapped()));
   }
   return obsolete;
 }
 
-const PreparedEntry* EntryApplier::find_prepared_entry(LogPosition position) const {
-  const auto match = std::ranges::find(prepared_, position, &PreparedEntry::position);
-  return match != prepared_.end() ? match->get() : nullptr;
+PreparedEntryPointer EntryApplier::find_prepared_entry(const LogEntry& log_entry) const {
+  const auto [begin, end] = prepared_.equal_range(log_entry.index);
+  const auto match = std::find_if(
+      begin, end, [&](const auto& item) { return item.second->position.term == log_entry.term; });
+  return match != end ? match->second : nullptr;
+}
+
+std::shared_ptr<const cluster_pb::Entry> EntryApplier::apply_to_copy(const LogEntry& log_entry,
+                                                                     ClusterState& state) const {
+  if (const PreparedEntryPointer prepared = find_prepared_entry(log_entry)) {
+    state = prepared->state;
+    return {prepared, &prepared->entry};
+  }
+  auto entry = std::make_shared<const cluster_pb::Entry>(decode_entry(log_entry));
+  check_commands_are_known(log_entry.index, *entry);
+  state.apply(log_entry.index, *entry);
+  return entry;
 }
 
 EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entries,
@@ -67,7 +88,7 @@ EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entri
     QFENCE_CHECK(log_entry->index == position_.index.get_next(),
                  "entry index={} must follow the applied index={}", log_entry->index,
                  position_.index);
-    const PreparedEntry* prepared = find_prepared_entry({log_entry->term, log_entry->index});
+    const PreparedEntryPointer prepared = find_prepared_entry(*log_entry);
     const cluster_pb::Entry decoded =
         prepared != nullptr ? cluster_pb::Entry() : decode_entry(*log_entry);
     const cluster_pb::Entry& entry = prepared != nullptr ? prepared->entry : decoded;
@@ -81,13 +102,13 @@ EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entri
       state_ = prepared->state;
     }
     ApplyResult result =
-        prepared != nullptr ? prepared->result : state_.apply(log_entry->index, entry);
+        prepared != nullptr ? std::move(prepared->result) : state_.apply(log_entry->index, entry);
     position_ = {log_entry->term, log_entry->index};
     visit(*log_entry, entry, result,
           before ? std::make_shared<const AppliedChange>(
                        AppliedChange{std::move(*before), state_, result.changed_vms})
                  : nullptr);
-    std::ranges::move(result.events, std::back_inserter(events));
+    append_events(std::move(result.events), events);
   }
   return events;
 }

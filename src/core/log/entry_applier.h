@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -23,9 +24,12 @@ struct PreparedEntry {
   cluster_pb::Entry entry;
   ClusterState previous_state;  // Keeps the replaced records until this object is destroyed.
   ClusterState state;
-  ApplyResult result;
+  ApplyResult result;  // For the node's thread only. The commit moves it away.
 };
-using PreparedEntryPointer = std::shared_ptr<const PreparedEntry>;
+using PreparedEntryPointer = std::shared_ptr<PreparedEntry>;
+
+// Moves all of `events` to the end of `list`; in O(1) if that is empty.
+void append_events(EventList events, EventList& list);
 
 // The cluster state after the committed entries of the log.
 class EntryApplier {
@@ -34,8 +38,14 @@ class EntryApplier {
   // If the entry at its position commits, apply_entries() takes the prepared state. A position
   // determines the whole log up to it, and the log determines the state.
   void add_prepared_entry(PreparedEntryPointer prepared) {
-    prepared_.push_back(std::move(prepared));
+    const LogIndex index = prepared->position.index;
+    prepared_.emplace(index, std::move(prepared));
   }
+  // Returns null if there is none.
+  PreparedEntryPointer find_prepared_entry(const LogEntry& log_entry) const;
+  // Advances `state`, which precedes the uncommitted `log_entry`, and returns the decoded entry.
+  std::shared_ptr<const cluster_pb::Entry> apply_to_copy(const LogEntry& log_entry,
+                                                         ClusterState& state) const;
   // Removes those up to get_position().
   std::vector<PreparedEntryPointer> take_obsolete_entries();
   // Precondition: `log_entries` are committed, and follow get_position(). Returns their events.
@@ -48,11 +58,9 @@ class EntryApplier {
   LogPosition get_position() const { return position_; }
 
  private:
-  const PreparedEntry* find_prepared_entry(LogPosition position) const;
-
   ClusterState state_;
   LogPosition position_;
-  std::vector<PreparedEntryPointer> prepared_;
+  std::multimap<LogIndex, PreparedEntryPointer> prepared_;
 };
 
 }  // namespace qfence

@@ -47,7 +47,7 @@ void CommitPacer::finish_step() {
     task_position_ = {entry->term, entry->index};
     task_result_ = tasks_.start_task(
         TaskKind::kEntry, [entry, position = task_position_, state = applier_.get_state()] {
-          return std::make_shared<const PreparedEntry>(position, decode_entry(*entry), state);
+          return std::make_shared<PreparedEntry>(position, decode_entry(*entry), state);
         });
   }
 }

@@ -72,7 +72,9 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
     controller_->get_launch_monitor().handle_status(origin,
                                                     decode_launch_status(envelope.launch_status()));
   }
-  if (envelope.has_raft()) {
+  if (envelope.raft().has_vote_response()) {
+    election_pacer_.handle_vote_response(origin, envelope.raft(), now);
+  } else if (envelope.has_raft()) {
     raft_.handle_message(origin, envelope.raft(), now);
   } else if (envelope.has_refusal()) {
     requests_.handle_refusal(envelope.refusal());
@@ -142,6 +144,7 @@ Duration Node::get_expected_stall(MonotonicTime now) const {
 NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   NodeOutput output;
   raft_.set_expected_stall(get_expected_stall(now));
+  election_pacer_.release_responses(now);
   process_raft_output(now, output);
   run_agent(now, output);
   const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count,
@@ -185,7 +188,7 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
       [&](const auto&... applied) { handle_applied_entry(applied..., now, output); },
       [this](const cluster_pb::Entry& entry) { return requests_.is_observed(entry); });
   commit_pacer_.finish_step();
-  std::ranges::move(events, std::back_inserter(output.events));
+  append_events(std::move(events), output.events);
   for (const ReadResult& result : raft_output.reads) {
     if (result.id == kSynchronizationRead) {
       synchronization_index_ = result.index;
@@ -254,7 +257,7 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
     rack_router_.end_leadership();
   }
   if (!controller_ && raft_.is_leader()) {
-    controller_.emplace(options_.self, raft_, tasks_, get_state(), now);
+    controller_.emplace(options_.self, raft_, tasks_, applier_, now);
     boot_monitor_.emplace(raft_.get_term(), now);
     clock_.start_term(raft_.get_term(), find_inherited_term(),
                       controller_->get_log().get_initial_time_ms(), now);
@@ -429,9 +432,9 @@ void Node::handle_lease_report(std::shared_ptr<const LeaseReport> report) {
   }
 }
 
-void Node::handle_admission_verdict(Term term, Status verdict) {
+void Node::handle_completed_check(Term term) {
   if (controller_ && controller_->get_term() == term) {
-    controller_->get_request_queue().handle_admission_verdict(std::move(verdict));
+    controller_->get_request_queue().handle_completed_check();
   }
 }
 
@@ -475,17 +478,17 @@ MonotonicTime Node::get_next_wakeup() const {
 }
 
 UncommittedState Node::compute_uncommitted_state() const {
-  EntryApplier applier = applier_;
+  ClusterState state = get_state();
+  LogPosition position = applier_.get_position();
   // The applier precedes the log from the arrival of a snapshot until the next take_output.
-  const bool is_log_contiguous = applier.get_position().index >= raft_.get_snapshot_index();
-  std::vector<LogEntryPointer> entries;
-  for (LogIndex index = applier.get_position().index.get_next();
-       is_log_contiguous && index <= raft_.get_last_index(); index = index.get_next()) {
-    entries.push_back(std::make_shared<const LogEntry>(raft_.get_entry(index)));
+  const bool is_log_contiguous = position.index >= raft_.get_snapshot_index();
+  while (is_log_contiguous && position.index < raft_.get_last_index()) {
+    const LogEntry& entry = raft_.get_entry(position.index.get_next());
+    applier_.apply_to_copy(entry, state);
+    position = {entry.term, entry.index};
   }
-  applier.apply_entries(entries, [](const auto&...) {});
-  return {.state = std::make_shared<const ClusterState>(applier.get_state()),
-          .last_term = applier.get_position().term,
+  return {.state = std::make_shared<const ClusterState>(std::move(state)),
+          .last_term = position.term,
           .is_log_verified = is_log_contiguous && !raft_.is_recovering()};
 }
 

@@ -15,6 +15,7 @@
 #include "core/log/cluster_clock.h"
 #include "core/log/entry_applier.h"
 #include "core/node/commit_pacer.h"
+#include "core/node/election_pacer.h"
 #include "core/node/host_shutdown.h"
 #include "core/node/leadership_transfer.h"
 #include "core/node/lease_view_builder.h"
@@ -55,8 +56,8 @@ struct [[nodiscard]] NodeOutput {
   std::vector<storage_pb::Request> storage_requests;
   std::vector<ready_pb::Request> ready_requests;
   std::vector<RequestOutcome> outcomes;
-  // If set, compute its verdict on another thread, then call handle_admission_verdict.
-  std::shared_ptr<const AdmissionCheck> admission_check;
+  // If set, compute its verdicts on another thread, then call handle_completed_check.
+  std::shared_ptr<AdmissionCheck> admission_check;
   // Run each on another thread, one for each TaskKind, then call handle_completed_task.
   std::vector<TaskPointer> tasks;
 
@@ -141,7 +142,7 @@ class Node {
   }
   // After a successful outcome, get_state() is linearizable for this read.
   void submit_read(RequestId id, MonotonicTime now) { requests_.submit_read(id, now); }
-  void handle_admission_verdict(Term term, Status verdict);
+  void handle_completed_check(Term term);
   static void handle_completed_task(BackgroundTask& task) { task.is_complete = true; }
   Status accept_bare_majority(MonotonicTime now) { return raft_.accept_bare_majority(now); }
 
@@ -196,6 +197,7 @@ class Node {
   EntryApplier applier_;
   BackgroundTasks tasks_{options_.max_step_work_bytes};
   CommitPacer commit_pacer_{applier_, tasks_};
+  ElectionPacer election_pacer_{raft_, applier_, tasks_};
   SnapshotManager snapshots_{
       {options_.snapshot_entry_count, options_.random_seed, options_.run_loop}, applier_, tasks_};
   std::string state_disk_fault_;

@@ -64,7 +64,7 @@ void SnapshotManager::handle_applied_entry(const cluster_pb::Entry& entry,
   // A selection and its delta omit the definitions that they edit.
   if (entry.state_delta_work_bytes() > kMaxStepWorkBytes ||
       (entry.commands_size() == 1 && entry.commands(0).has_change_vms())) {
-    replay_work_bytes_ += kSnapshotToReplayRatio * kVmWorkBytes * result.changed_vms.size();
+    replay_work_bytes_ += kVmWorkBytes * result.changed_vms.size();
   }
 }
 

@@ -135,7 +135,12 @@ bool can_change_rules(const ClusterState& state, const Command& command) {
   added_tags.insert(command.change_vms().fields().tags().begin(),
                     command.change_vms().fields().tags().end());
   for (const cluster_pb::VmSpec& spec : command.apply_vms().vms()) {
-    if (const Vm* vm = spec.tags().empty() ? nullptr : state.find_vm(spec.name());
+    if (std::ranges::none_of(spec.tags(), [&](const std::string& tag) {
+          return state.get_rule_set().tags.contains(tag);
+        })) {
+      continue;
+    }
+    if (const Vm* vm = state.find_vm(spec.name());
         vm == nullptr || !std::ranges::equal(vm->get_latest_spec().tags(), spec.tags())) {
       added_tags.insert(spec.tags().begin(), spec.tags().end());
     }

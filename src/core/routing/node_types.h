@@ -28,6 +28,8 @@ struct ChangeRequest {
   Preconditions preconditions;
   // The outcome needs an AppliedChange, which duplicates the records that the entry changes.
   bool is_observed = false;
+  // If set, it replaces `command`. See request_compression.h.
+  std::string compressed_inventory;
 };
 
 struct RequestOutcome {

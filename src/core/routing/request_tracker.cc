@@ -23,7 +23,8 @@ RequestTracker::RequestTracker(std::uint64_t boot_id, RaftNode& raft, const Clus
     : boot_id_(boot_id), raft_(raft), clock_(clock) {}
 
 void RequestTracker::submit_change(RequestId id, ChangeRequest request, MonotonicTime now) {
-  if (!is_operator_command(request.command)) {
+  const bool is_compressed = !request.compressed_inventory.empty();
+  if (!is_compressed && !is_operator_command(request.command)) {
     outcomes_.push_back(
         {id, make_error(ErrorCode::kInvalidArgument, "command '{}' is not an operator command",
                         get_operation_name(request.command))});
@@ -40,7 +41,11 @@ void RequestTracker::submit_change(RequestId id, ChangeRequest request, Monotoni
   proposal.set_if_match(request.preconditions.if_match);
   entry.set_actor(request.actor);
   entry.set_idempotency_key(request.idempotency_key);
-  *entry.add_commands() = std::move(request.command);
+  if (is_compressed) {
+    proposal.set_compressed_inventory(std::move(request.compressed_inventory));
+  } else {
+    *entry.add_commands() = std::move(request.command);
+  }
   if (Status status = check_decodable(entry); !status) {
     outcomes_.push_back({id, std::move(status)});
     return;
@@ -128,7 +133,9 @@ std::vector<node_pb::Proposal> RequestTracker::take_proposals(const ClusterState
       proposal.clear_term();
     }
     if (proposal.term() == 0 && has_leader && voters.has_majority() && !raft_.is_recovering()) {
-      if (Status status = check_feature_version(state, proposal.entry().commands(0)); !status) {
+      const auto& commands = proposal.entry().commands();
+      if (Status status = commands.empty() ? Status() : check_feature_version(state, commands[0]);
+          !status) {
         refusals.push_back({id, std::move(status)});
         continue;
       }

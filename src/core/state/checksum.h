@@ -1,8 +1,8 @@
 #pragma once
 
 #include <google/protobuf/message_lite.h>
+#include <zlib.h>
 
-#include <boost/crc.hpp>
 #include <cstdint>
 #include <string>
 
@@ -11,9 +11,7 @@ namespace qfence {
 // The CRC-32 of the message's encoding. Precondition: it has no map field.
 inline std::uint32_t compute_checksum(const google::protobuf::MessageLite& message) {
   const std::string bytes = message.SerializeAsString();
-  boost::crc_32_type crc;
-  crc.process_bytes(bytes.data(), bytes.size());
-  return crc.checksum();
+  return ::crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
 }
 
 }  // namespace qfence

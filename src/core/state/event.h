@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -63,6 +64,7 @@ struct ClusterEvent {
   bool operator==(const ClusterEvent&) const = default;
 };
 using EventList = std::vector<ClusterEvent>;  // In revision order.
+using SharedEventList = std::shared_ptr<const EventList>;
 
 inline bool is_readiness_event(const ClusterEvent& event) {
   return event.kind == ClusterEventKind::kVmReady || event.kind == ClusterEventKind::kVmNotReady;

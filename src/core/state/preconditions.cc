@@ -25,7 +25,7 @@ Status match_vm_tag(const ClusterState& state, std::string_view if_match, const 
   if (vm == nullptr) {
     return make_error(ErrorCode::kPreconditionFailed, "VM {:.64} does not exist", name);
   }
-  return match_entity_tag(if_match, "VM " + name, compute_vm_tag(*vm));
+  return if_match == "*" ? Status() : match_entity_tag(if_match, "VM " + name, compute_vm_tag(*vm));
 }
 
 Status check_entity_tags(const ClusterState& state, const cluster_pb::Command& command,

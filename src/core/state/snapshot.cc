@@ -21,7 +21,8 @@ namespace {
 using cluster_pb::Snapshot;
 
 struct DecodedSegment {
-  std::string other_fields;  // All but the VMs.
+  std::string other_fields;  // All but the VMs and their disks.
+  std::vector<cluster_pb::VmDisks> disks;
   std::vector<Result<Vm>> vms;
 };
 
@@ -61,13 +62,17 @@ Status decode_hosts(const Snapshot& snapshot, StateData& data) {
   return {};
 }
 
-Status decode_disks(const Snapshot& snapshot, StateData& data) {
+Status insert_decoded_disks(const Snapshot& snapshot, std::vector<Result<DecodedSegment>>& segments,
+                            DiskTable& table) {
   for (const std::uint64_t vm : snapshot.removals().disks()) {
-    data.disk_table.erase_record(VmId(vm));
+    table.erase_record(VmId(vm));
   }
-  for (const cluster_pb::VmDisks& disks : snapshot.disks()) {
-    QFENCE_RETURN_IF_ERROR(validate_range("VM id of disks", disks.vm(), 1, snapshot.last_vm_id()));
-    data.disk_table.insert_record(disks);
+  for (Result<DecodedSegment>& segment : segments) {
+    for (cluster_pb::VmDisks& disks : std::exchange(segment->disks, {})) {
+      QFENCE_RETURN_IF_ERROR(
+          validate_range("VM id of disks", disks.vm(), 1, snapshot.last_vm_id()));
+      table.insert_record(std::move(disks));
+    }
   }
   return {};
 }
@@ -113,24 +118,25 @@ tl::unexpected<Error> make_malformed_error(std::string_view bytes) {
   return make_error(ErrorCode::kCorruptData, "{} of its bytes are malformed", bytes.size());
 }
 
-// Calls visit(field, vm_record) for each field. vm_record is empty unless the field is a VM.
+// Calls visit(field, field_number, record) for each field, and stops at its first error. Unless the
+// field is length-delimited, field_number is 0.
 Status visit_fields(std::string_view bytes, const auto& visit) {
   using google::protobuf::internal::WireFormatLite;
-  const std::uint32_t vm_tag =
-      WireFormatLite::MakeTag(Snapshot::kVmsFieldNumber, WireFormatLite::WIRETYPE_LENGTH_DELIMITED);
   while (!bytes.empty()) {
     google::protobuf::io::CodedInputStream input(
         reinterpret_cast<const std::uint8_t*>(bytes.data()),
         static_cast<int>(std::min<std::size_t>(bytes.size(), std::numeric_limits<int>::max())));
     const std::uint32_t tag = input.ReadTag();
+    const bool is_record =
+        WireFormatLite::GetTagWireType(tag) == WireFormatLite::WIRETYPE_LENGTH_DELIMITED;
     int record_bytes = 0;
-    if (tag == vm_tag ? !input.ReadVarintSizeAsInt(&record_bytes) || !input.Skip(record_bytes)
-                      : !WireFormatLite::SkipField(&input, tag)) {
+    if (is_record ? !input.ReadVarintSizeAsInt(&record_bytes) || !input.Skip(record_bytes)
+                  : !WireFormatLite::SkipField(&input, tag)) {
       return make_malformed_error(bytes);
     }
     const std::string_view field = bytes.substr(0, input.CurrentPosition());
-    visit(field,
-          tag == vm_tag ? std::optional(field.substr(field.size() - record_bytes)) : std::nullopt);
+    QFENCE_RETURN_IF_ERROR(visit(field, is_record ? WireFormatLite::GetTagFieldNumber(tag) : 0,
+                                 field.substr(field.size() - record_bytes)));
     bytes.remove_prefix(field.size());
   }
   return {};
@@ -147,13 +153,16 @@ Result<Vm> decode_vm(std::string_view bytes, const StateData& earlier,
 Result<DecodedSegment> decode_segment(std::string_view bytes, const StateData& earlier) {
   DecodedSegment segment;
   cluster_pb::StoredVm stored;
-  QFENCE_RETURN_IF_ERROR(
-      visit_fields(bytes, [&](std::string_view field, std::optional<std::string_view> vm_record) {
-        if (vm_record) {
-          segment.vms.push_back(decode_vm(*vm_record, earlier, stored));
-        } else {
+  QFENCE_RETURN_IF_ERROR(visit_fields(
+      bytes, [&](std::string_view field, int number, std::string_view record) -> Status {
+        if (number == Snapshot::kVmsFieldNumber) {
+          segment.vms.push_back(decode_vm(record, earlier, stored));
+        } else if (number != Snapshot::kDisksFieldNumber) {
           segment.other_fields += field;
+        } else if (!parse_without_utf8_check(record, segment.disks.emplace_back())) {
+          return make_malformed_error(record);
         }
+        return {};
       }));
   return segment;
 }
@@ -224,8 +233,9 @@ Status decode_incidents(const Snapshot& snapshot, StateData& data) {
   return {};
 }
 
-// Returns the fields other than the VMs.
-Result<Snapshot> merge_segments(std::vector<Result<DecodedSegment>> segments, StateData& data) {
+// Returns the other fields.
+Result<Snapshot> merge_segments(std::vector<Result<DecodedSegment>> segments, StateData& data,
+                                const LoopRunner& run_loop) {
   std::string other_fields;
   for (const Result<DecodedSegment>& segment : segments) {
     QFENCE_RETURN_IF_ERROR(segment);
@@ -239,11 +249,18 @@ Result<Snapshot> merge_segments(std::vector<Result<DecodedSegment>> segments, St
     return make_error(ErrorCode::kCorruptData, "format_version={}; expected {}",
                       snapshot.format_version(), kSnapshotFormatVersion);
   }
-  for (const auto decode_part : {decode_metadata, decode_scalars, decode_hosts, remove_vms,
-                                 decode_disks, decode_datastores}) {
+  for (const auto decode_part :
+       {decode_metadata, decode_scalars, decode_hosts, remove_vms, decode_datastores}) {
     QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
   }
-  QFENCE_RETURN_IF_ERROR(insert_decoded_vms(segments, data));
+  // The VMs' indexes do not read the disk table.
+  std::array<Status, 2> statuses;
+  run_loop(statuses.size(), [&](std::size_t index) {
+    statuses.at(index) = index == 0 ? insert_decoded_disks(snapshot, segments, data.disk_table)
+                                    : insert_decoded_vms(segments, data);
+  });
+  QFENCE_RETURN_IF_ERROR(statuses[0]);
+  QFENCE_RETURN_IF_ERROR(statuses[1]);
   for (const auto decode_part :
        {remove_hosts, decode_rules, decode_request_records, decode_incidents}) {
     QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
@@ -251,9 +268,10 @@ Result<Snapshot> merge_segments(std::vector<Result<DecodedSegment>> segments, St
   return snapshot;
 }
 
-Result<ClusterState> join_segments(std::vector<Result<DecodedSegment>> segments) {
+Result<ClusterState> join_segments(std::vector<Result<DecodedSegment>> segments,
+                                   const LoopRunner& run_loop) {
   StateData data;
-  QFENCE_RETURN_IF_ERROR(merge_segments(std::move(segments), data));
+  QFENCE_RETURN_IF_ERROR(merge_segments(std::move(segments), data, run_loop));
   ClusterState state(std::move(data));
   QFENCE_RETURN_IF_ERROR(state.check_invariants());
   return state;
@@ -268,7 +286,7 @@ Error describe_snapshot_error(const Error& error) {
 Result<cluster_pb::StoredResult> merge_state_changes(std::string_view bytes, StateData& data) {
   std::vector<Result<DecodedSegment>> segments;
   segments.push_back(decode_segment(bytes, data));
-  Result<Snapshot> changes = merge_segments(std::move(segments), data);
+  Result<Snapshot> changes = merge_segments(std::move(segments), data, run_loop_serially);
   QFENCE_RETURN_IF_ERROR(changes);
   if (!Snapshot::GetReflection()->GetUnknownFields(*changes).empty()) {
     return make_error(ErrorCode::kCorruptData, "qfence {} does not know all of its tables",
@@ -287,17 +305,18 @@ Result<ClusterState> decode_snapshot_segments(std::size_t segment_count,
       return decode_segment(bytes, {});
     });
   });
-  return join_segments(std::move(segments)).map_error(describe_snapshot_error);
+  return join_segments(std::move(segments), run_loop).map_error(describe_snapshot_error);
 }
 
 Result<ClusterState> decode_whole_snapshot(std::string_view bytes, const LoopRunner& run_loop) {
   std::vector<std::string_view> segments;
-  const Status status = visit_fields(bytes, [&](std::string_view field, const auto&) {
+  const Status status = visit_fields(bytes, [&](std::string_view field, auto...) {
     if (segments.empty() || segments.back().size() >= kSnapshotSegmentBytes) {
       segments.push_back(field);
     } else {
       segments.back() = {segments.back().data(), segments.back().size() + field.size()};
     }
+    return Status();
   });
   QFENCE_RETURN_IF_ERROR(status.map_error(describe_snapshot_error));
   return decode_snapshot_segments(

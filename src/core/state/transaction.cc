@@ -130,7 +130,7 @@ void store_vm_record(StateData& data, Vm vm) {
     index_definitions(data, vm);
   }
   const std::size_t index = vm.id.get_value();
-  data.vms.get_mutable(index) = std::move(vm);
+  data.vms.assign(index, std::move(vm));
 }
 
 void erase_vm(StateData& data, const Vm& vm) {

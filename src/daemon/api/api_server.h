@@ -24,6 +24,9 @@ class ApiServer : private Scheduler {
 
   // Takes NodeOutput::events, on every host, after the state that they describe is published.
   void publish_events(EventList events) { service_->publish_events(std::move(events)); }
+  void publish_shared_events(SharedEventList events) {
+    service_->publish_shared_events(std::move(events));
+  }
   // Reports that a snapshot replaced the events up to `revision`. Call it before publish_events.
   void publish_snapshot(LogIndex revision) { service_->publish_snapshot(revision); }
 

@@ -58,8 +58,8 @@ void ApiService::add_route(Route route) {
   routes_.push_back(std::move(route));
 }
 
-void ApiService::publish_events(EventList events) {
-  defer_update([this, events = std::move(events)]() mutable { record_events(std::move(events)); });
+void ApiService::publish_shared_events(SharedEventList events) {
+  defer_update([this, events = std::move(events)] { record_events(*events); });
 }
 
 void ApiService::record_events(EventList events) {

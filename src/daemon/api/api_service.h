@@ -21,7 +21,10 @@ class ApiService : public HttpHandler {
   void add_route(Route route);
   const std::vector<Route>& get_routes() const { return routes_; }
   // These two are thread-safe.
-  void publish_events(EventList events);
+  void publish_events(EventList events) {
+    publish_shared_events(std::make_shared<const EventList>(std::move(events)));
+  }
+  void publish_shared_events(SharedEventList events);
   void publish_snapshot(LogIndex revision);
 
   Result<RequestAdmission> admit_request(const HttpRequest& request) override;

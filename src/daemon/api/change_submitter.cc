@@ -27,13 +27,18 @@ Status validate_idempotency_key(const std::string& key) {
   return {};
 }
 
-Status simulate_request(const ClusterView& view, ChangeRequest request) {
+// Returns whether the request would change anything.
+Result<bool> simulate_request(const ClusterView& view, ChangeRequest request) {
   ClusterState copy = view.get_state();
   Command& command = request.command;
   QFENCE_RETURN_IF_ERROR(check_preconditions(copy, command, request.preconditions));
   QFENCE_RETURN_IF_ERROR(prepare_request(copy, view.get_health(), command));
-  QFENCE_RETURN_IF_ERROR(copy.apply_speculatively(command, view.get_cluster_time_ms()).status);
-  return check_admission(view.get_state(), view.get_health(), command);
+  const ApplyResult result = copy.apply_speculatively(command, view.get_cluster_time_ms());
+  QFENCE_RETURN_IF_ERROR(result.status);
+  if (command.has_apply_vms() && result.events.empty() && result.changed_vms.empty()) {
+    return false;
+  }
+  return check_admission(view.get_state(), view.get_health(), command).map([] { return true; });
 }
 
 // Precondition: `state` is from a linearizable read.
@@ -206,13 +211,19 @@ void ChangeSubmitter::simulate_change(const ChangePointer& change) {
     complete_step(change, status);
     return;
   }
-  start_check(change);
+  if (!change->call->request.prefers_validation_only) {
+    start_check(change);
+  }
   context_.analyzer.run_analysis([this, change, view = context_.make_view(false)] {
     const Command& command = change->request.command;
-    const Status status = simulate_request(view, change->request);
-    return [this, change, status, moved_vms = list_displaced_vms(view.get_state(), command),
-            preview = status ? preview_change(view.get_state(), view.get_health(), command)
-                             : ChangePreview()] {
+    const Result<bool> has_effect = simulate_request(view, change->request);
+    const bool needs_preview =
+        has_effect.value_or(false) && !change->call->request.prefers_validation_only;
+    return [this, change, status = has_effect.map([](bool) {}),
+            moved_vms = needs_preview ? list_displaced_vms(view.get_state(), command)
+                                      : std::vector<std::string>(),
+            preview = needs_preview ? preview_change(view.get_state(), view.get_health(), command)
+                                    : ChangePreview()] {
       change->receipt.moved_vms = moved_vms;
       change->receipt.preview = preview;
       complete_step(change, status);

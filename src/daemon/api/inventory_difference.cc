@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <unordered_map>
 
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
@@ -113,23 +114,32 @@ InventoryDifference compare_selection(const ClusterState& state,
 }
 
 Json encode_difference(const InventoryDifference& difference) {
+  // The VMs of a selection have few distinct values.
+  auto parse_value = [values = std::unordered_map<std::string_view, Json>()](
+                         const std::string& text) mutable -> const Json& {
+    const auto [entry, is_new] = values.try_emplace(text);
+    return is_new ? entry->second = Json::parse(text) : entry->second;
+  };
   Json fields = Json::array();
   for (const FieldChange& change : difference.fields) {
-    fields.push_back({{"kind", change.kind},
-                      {"name", change.name},
-                      {"field", change.field},
-                      {"old", Json::parse(change.old_json)},
-                      {"new", Json::parse(change.new_json)}});
+    // Json's own initializer list would build a temporary array for each field.
+    fields.push_back(Json::object_t{{"kind", change.kind},
+                                    {"name", change.name},
+                                    {"field", change.field},
+                                    {"old", parse_value(change.old_json)},
+                                    {"new", parse_value(change.new_json)}});
   }
-  Json document = {{"unchanged_count", difference.vms.unchanged_count},
-                   {"updated", difference.vms.updated},
-                   {"added", difference.vms.added},
-                   {"unchanged_rule_count", difference.rules.unchanged_count},
-                   {"updated_rules", difference.rules.updated},
-                   {"added_rules", difference.rules.added},
-                   {"updated_datastores", difference.datastores.updated},
-                   {"added_datastores", difference.datastores.added},
-                   {"changed_fields", std::move(fields)}};
+  Json document = Json::object_t{{"unchanged_count", difference.vms.unchanged_count},
+                                 {"updated", difference.vms.updated},
+                                 {"added", difference.vms.added},
+                                 {"unchanged_rule_count", difference.rules.unchanged_count},
+                                 {"updated_rules", difference.rules.updated},
+                                 {"added_rules", difference.rules.added},
+                                 {"updated_datastores", difference.datastores.updated},
+                                 {"added_datastores", difference.datastores.added}};
+  // An object copies its values whenever it grows.
+  document.get_ref<Json::object_t&>().reserve(document.size() + 3);
+  document["changed_fields"] = std::move(fields);
   if (!difference.pruned_vms.empty()) {
     document["removed"] = difference.pruned_vms;
   }

@@ -52,7 +52,13 @@ HttpResponse make_change_response(const ChangeReceipt& receipt) {
     document["replayed"] = true;
   }
   if (receipt.difference) {
-    document.update(encode_difference(*receipt.difference));
+    Json difference = encode_difference(*receipt.difference);
+    auto& fields = document.get_ref<Json::object_t&>();
+    // An object copies its values whenever it grows.
+    fields.reserve(2 * (fields.size() + difference.size()));
+    for (auto& [key, value] : difference.get_ref<Json::object_t&>()) {
+      fields.emplace_back(key, std::move(value));
+    }
   }
   if (!receipt.moved_vms.empty()) {
     document["moved"] = receipt.moved_vms;

@@ -107,6 +107,63 @@ class DocumentBuilder : public nlohmann::json_sax<Json> {
   std::array<Container, kMaxJsonDepth> containers_;
 };
 
+std::string dump_with_library(const Json& value, int indent) {
+  return value.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+// The library handles a string byte by byte, which takes most of the time for domain XML.
+void append_string(const std::string& text, std::string& output) {
+  const std::size_t initial_size = output.size();
+  output += '"';
+  for (auto begin = text.begin(); begin != text.end();) {
+    const auto end = std::find_if(begin, text.end(), [](unsigned char byte) {
+      return byte < ' ' || byte >= 0x80 || byte == '"' || byte == '\\';
+    });
+    output.append(text, begin - text.begin(), end - begin);
+    if (end == text.end()) {
+      break;
+    }
+    if (*end != '\n' && *end != '"' && *end != '\\') {
+      output.resize(initial_size);
+      output += dump_with_library(text, -1);
+      return;
+    }
+    output += '\\';
+    output += *end == '\n' ? 'n' : *end;
+    begin = end + 1;
+  }
+  output += '"';
+}
+
+void append_value(const Json& value, std::string& output) {
+  const char* separator = "";
+  if (value.is_string()) {
+    append_string(value.get_ref<const std::string&>(), output);
+  } else if (value.is_number_unsigned()) {
+    output += std::to_string(value.get<std::uint64_t>());
+  } else if (value.is_boolean()) {
+    output += value.get<bool>() ? "true" : "false";
+  } else if (value.is_array()) {
+    output += '[';
+    for (const Json& element : value) {
+      output += std::exchange(separator, ",");
+      append_value(element, output);
+    }
+    output += ']';
+  } else if (value.is_object()) {
+    output += '{';
+    for (const auto& [key, element] : value.get_ref<const Json::object_t&>()) {
+      output += std::exchange(separator, ",");
+      append_string(key, output);
+      output += ':';
+      append_value(element, output);
+    }
+    output += '}';
+  } else {
+    output += dump_with_library(value, -1);
+  }
+}
+
 }  // namespace
 
 Result<Json> parse_json(std::string_view text) { return parse_json_elements(text, {}, nullptr); }
@@ -119,7 +176,12 @@ Result<Json> parse_json_elements(std::string_view text, std::string_view array_k
 }
 
 std::string dump_json(const Json& value, int indent) {
-  return value.dump(indent, ' ', false, Json::error_handler_t::replace);
+  if (indent >= 0) {
+    return dump_with_library(value, indent);
+  }
+  std::string output;
+  append_value(value, output);
+  return output;
 }
 
 std::string quote_json_string(std::string_view text) { return dump_json(text); }

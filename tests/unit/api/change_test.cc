@@ -115,6 +115,18 @@ TEST(ApiChangeTest, DryRunReportsTheDifferenceAndStoresNothing) {
   EXPECT_EQ(get_revision(api), revision);
 }
 
+TEST(ApiChangeTest, ValidationAloneOmitsTheWarningsOfADryRunButNotItsRefusal) {
+  ApiHarness api(3);
+  const char* request = "POST /v1/vms/apply?dry_run=true";
+  const char* body = R"({"vms": [{"name": "huge", "memory_mib": 9999999, "vcpus": 1}]})";
+  EXPECT_FALSE(request_json(api, request, body)["warnings"].empty());
+  api.prefers_validation_only = true;
+  const Json change = request_json(api, request, body);
+  EXPECT_EQ(change["added"], Json::array({"huge"}));
+  EXPECT_TRUE(change["warnings"].empty());
+  EXPECT_THAT(api.send_request("DELETE /v1/vms/absent?dry_run=true"), is_refusal(404, "absent"));
+}
+
 TEST(ApiChangeTest, SettingsAndRulesRoundTrip) {
   ApiHarness api;
   Json settings = request_json(api, "GET /v1/settings")["settings"];

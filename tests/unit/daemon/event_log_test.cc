@@ -16,7 +16,7 @@ std::vector<nlohmann::json> write_and_parse_rows(const std::vector<NodeOutput>& 
     EventLog log("h1");
     EXPECT_TRUE(log.open_file(path));
     for (const NodeOutput& output : outputs) {
-      log.record_output(output);
+      log.record_output(output, std::make_shared<const EventList>(output.events));
     }
     log.flush_rows();
   }

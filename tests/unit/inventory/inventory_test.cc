@@ -52,6 +52,49 @@ TEST(CsvInventoryTest, DefinitionsFailIfTwoVmsWriteOneDisk) {
   EXPECT_EQ(describe_definitions("<shareable/>"), "valid");
 }
 
+// Each VM has five lines and 1 KiB, so the file is parsed in several parts.
+std::string make_large_toml(std::string_view xml_suffix = "") {
+  std::string text;
+  for (int index = 0; index < 3000; ++index) {
+    text += fmt::format(
+        "[[vms]]\nname = 'vm-{}'\nmemory_mib = 1\nvcpus = 1\n"
+        "libvirt_xml = '''<domain><title>{:1000}{}</title></domain>'''\n",
+        index, index, xml_suffix);
+  }
+  return text;
+}
+
+TEST(TomlInventoryTest, LargeFileKeepsItsOrderAndItsLineNumbers) {
+  const std::string text = make_large_toml();
+  const Inventory inventory = parse_toml_inventory(text, "f", load_file).value();
+  ASSERT_EQ(inventory.vms.size(), 3000U);
+  for (std::size_t index = 0; index < inventory.vms.size(); ++index) {
+    ASSERT_EQ(inventory.vms[index].name(), fmt::format("vm-{}", index));
+    ASSERT_EQ(inventory.vm_lines[index], 5 * index + 1);
+  }
+  for (const char* last_line : {"priority = 'high'\n", "priority = = 1\n"}) {
+    EXPECT_THAT(describe_result(parse_toml_inventory(text + last_line, "f", load_file)),
+                HasSubstr("f:15001: "));
+  }
+}
+
+TEST(TomlInventoryTest, HeaderInsideAStringDoesNotSplitALargeFile) {
+  const Inventory inventory =
+      parse_toml_inventory(make_large_toml("\n[[vms]]\n"), "f", load_file).value();
+  ASSERT_EQ(inventory.vms.size(), 3000U);
+  EXPECT_EQ(inventory.vm_lines.back(), 7 * 2999 + 1U);
+  EXPECT_THAT(inventory.vms.back().libvirt_xml(), HasSubstr("2999\n[[vms]]\n</title>"));
+}
+
+TEST(JsonOutputTest, EqualsThatOfTheLibrary) {
+  Json document = Json::parse(R"({"a\n": [1, -1, 0.5, true, false, null, {}, []]})");
+  for (int code = 0; code < 256; ++code) {
+    document["texts"].push_back(fmt::format("a\"\n\\{0}b{0}", static_cast<char>(code)));
+  }
+  document["texts"].push_back("\u00e9\n");
+  EXPECT_EQ(dump_json(document), document.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
 TEST(CsvInventoryTest, NamesEveryBadRowByItsLine) {
   const std::string message = parse_csv(
       "name,memory_mib,vcpus,notes\na,1,1,\"two\nlines\"\n\nb,x,\na,1,1\nc,1,1,d,e\nTotal,3,3\n\"d,"

@@ -1,4 +1,5 @@
 #include "cluster_model/command_builders.h"
+#include "core/placement/vm_constraint_cache.h"
 #include "unit/node/running_cluster.h"
 
 namespace qfence {
@@ -36,6 +37,26 @@ TEST_F(AdmissionTest, ConcurrentRequestsKeepTheHeadroom) {
   EXPECT_LT(refused_count, 8U);
   EXPECT_EQ(get_state().count_vms(VmState::kRunning), 5 + 8 - refused_count);
   EXPECT_TRUE(compute_headroom(get_state()).rack_shortfalls.empty());
+}
+
+TEST_F(AdmissionTest, EachVerdictOfOneCheckAccountsForTheAdmittedRequestsBeforeIt) {
+  AdmissionCheck check{.state = get_state(), .cache = std::make_shared<VmConstraintCache>()};
+  for (const int index : {0, 0, 1, 2, 3, 4, 5, 6, 7}) {
+    auto command = std::make_shared<cluster_pb::Command>();
+    command->mutable_apply_vms()->set_create_only(true);
+    *command->mutable_apply_vms()->add_vms() = make_vm_spec(fmt::format("extra{}", index), 8192);
+    check.items.push_back({command});
+  }
+  AdmissionCheck interrupted = check;
+  check.compute_verdicts();
+  EXPECT_TRUE(check.items[0].predicted_status && check.items[0].verdict.value());
+  EXPECT_EQ(check.items[1].predicted_status.error().message, "VM extra0 already exists");
+  EXPECT_TRUE(check_admission(get_state(), {}, *check.items.back().command));
+  EXPECT_EQ(check.items.back().verdict.value().error().code, ErrorCode::kNoCapacity);
+
+  interrupted.compute_verdicts([] { return false; });
+  EXPECT_TRUE(interrupted.items[0].verdict.has_value());
+  EXPECT_FALSE(interrupted.items[1].verdict.has_value());
 }
 
 TEST_F(AdmissionTest, RequestThatBecomesValidDuringItsCheckIsNotAppliedUnchecked) {

@@ -94,6 +94,56 @@ TEST(BackgroundTaskTest, HostWithAnEmptyDiskReceivesASnapshotOnceHoweverLongItDe
   EXPECT_NE(daemon.find_node()->get_state().find_vm("guest-19"), nullptr);
 }
 
+TEST(BackgroundTaskTest, LargeInventoryTravelsCompressedAndTakesEffectOnce) {
+  RunningCluster cluster({.daemon = {.max_uncompressed_request_bytes = kMaxStepWorkBytes}});
+  const HostId follower = cluster.find_follower();
+  std::size_t sent_bytes = 0;
+  cluster.get_environment().observe_message = [&](HostId from, const PeerMessage& message) {
+    sent_bytes += from == follower ? message.bytes.size() : 0;
+  };
+  cluster_pb::Command command = make_large_inventory(20);
+  command.mutable_apply_vms()->set_create_only(true);
+  EXPECT_TRUE(cluster.wait_for_outcome(cluster.submit_change(follower, command, "key")));
+  EXPECT_LT(sent_bytes, command.ByteSizeLong() / 10);
+  EXPECT_EQ(cluster.get_state().find_vm("guest-19")->spec->libvirt_xml(),
+            command.apply_vms().vms(19).libvirt_xml());
+
+  EXPECT_TRUE(cluster.wait_for_outcome(cluster.submit_change(follower, command, "key")));
+  EXPECT_EQ(cluster.wait_for_outcome(cluster.submit_change(follower, command)).error().message,
+            "VM guest-0 already exists");
+  command.mutable_apply_vms()->mutable_vms(3)->set_libvirt_xml("\xff");
+  EXPECT_EQ(cluster.wait_for_outcome(cluster.submit_change(follower, command)).error().code,
+            ErrorCode::kInvalidArgument);
+}
+
+TEST(BackgroundTaskTest, CandidateAppliesALargeUncommittedEntryInATaskBeforeItLeads) {
+  RunningCluster cluster({.lease = 45s, .daemon = make_slow_tasks(1s)});
+  const HostId leader = cluster.find_leader();
+  const RaftNode& raft = cluster.get_host(leader).get_daemon().find_node()->get_raft();
+  cluster.submit_change(leader, make_large_inventory(20));
+  // The followers receive the entry, but never its commit.
+  bool is_entry_sent = false;
+  cluster.get_environment().observe_message = [&](HostId from, const PeerMessage&) {
+    is_entry_sent |=
+        from != leader &&
+        cluster.get_host(from).get_daemon().find_node()->get_raft().get_last_index() ==
+            raft.get_last_index() &&
+        raft.get_last_index() > raft.get_commit_index() &&
+        get_uncompressed_size(raft.get_entry(raft.get_last_index()).payload) > kMaxStepWorkBytes;
+    if (is_entry_sent) {
+      cluster.partition_hosts({leader});
+    }
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return is_entry_sent; }, 5s));
+  cluster.get_environment().observe_message = {};
+  take_reached_probes();
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_state().find_vm("guest-19") != nullptr; }, 10s));
+  const auto probes = take_reached_probes();
+  EXPECT_GE(std::ranges::count(probes, "node_election_awaits_task"), 1);
+  EXPECT_GE(std::ranges::count(probes, "node_prepared_entry_applied"), 1);
+}
+
 TEST(SnapshotCodecTest, CompressesSeveralSegmentsOnlyFromFeatureVersion3) {
   ClusterModel model(make_uniform_hosts(1, 1, {1024, 1}));
   EXPECT_FALSE(is_compressed(encode_snapshot_payload(model.get_state())));

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/instrumentation.h"
@@ -20,7 +21,7 @@ using RulesByName = std::map<std::string, Rule>;
 RulesByName copy_rules(const ClusterState& state) {
   RulesByName rules;
   for (const ResolvedRule& rule : state.get_rule_set().rules) {
-    rules.emplace(rule.definition.name(), rule.definition);
+    rules.emplace_hint(rules.end(), rule.definition.name(), rule.definition);
   }
   return rules;
 }
@@ -51,20 +52,23 @@ bool is_pinned(const ClusterState& state, const Vm& vm) {
 // pinned, and otherwise the one of lower priority.
 void reconcile_placements(Transaction& transaction, std::vector<VmId> ids) {
   const ClusterState& state = transaction.get_state();
+  std::erase_if(ids, [&](VmId id) { return !state.find_vm(id)->get_assigned_host().is_set(); });
   VmIdSet pinned_vms;
   for (const VmId id : ids) {
     pinned_vms.set_membership(id,
                               state.has_feature_version(2) && is_pinned(state, *state.find_vm(id)));
   }
-  std::ranges::sort(ids, {}, [&](VmId id) {
+  std::vector<std::tuple<bool, bool, std::uint32_t, VmId>> ranks;
+  for (const VmId id : ids) {
     const Vm& vm = *state.find_vm(id);
     const bool can_move = !pinned_vms.contains(id);
-    return std::tuple(
+    ranks.emplace_back(
         state.has_feature_version(2) && (vm.target_host.is_set() || (vm.is_misplaced && can_move)),
         can_move, kMaxPriority - vm.spec->priority(), id);
-  });
+  }
+  std::ranges::sort(ranks);
   PlacementAssumptions assumptions{.departing_vms = {ids.begin(), ids.end()}};
-  for (const VmId id : ids) {
+  for (const VmId id : std::views::elements<3>(ranks)) {
     const Vm& current = *state.find_vm(id);
     const RuleFilter filter(state, current, assumptions);
     const auto is_forbidden = [&](HostId host) {
@@ -110,11 +114,12 @@ bool is_group_split(const ClusterState& state, VmId id) {
   return hosts.size() > 1;
 }
 
-Status install_rules(Transaction& transaction, const RulesByName& rules,
+Status install_rules(Transaction& transaction, RulesByName rules,
                      std::set<std::string> changed_names) {
   std::vector<Rule> definitions;
-  for (const auto& [name, rule] : rules) {
-    definitions.push_back(rule);
+  definitions.reserve(rules.size());
+  for (auto& [name, rule] : rules) {
+    definitions.push_back(std::move(rule));
   }
   StateData& data = transaction.get_data();
   Result<RuleSet> rule_set = build_rule_set(data, std::move(definitions));
@@ -185,7 +190,7 @@ Status merge_rules(Transaction& transaction, const std::vector<Rule>& rules, boo
                         rule.name(), kMaxRuleCount);
     }
   }
-  QFENCE_RETURN_IF_ERROR(install_rules(transaction, merged, changed_names));
+  QFENCE_RETURN_IF_ERROR(install_rules(transaction, std::move(merged), changed_names));
   for (const std::string& name : changed_names) {
     transaction.emit_event(ClusterEventKind::kRulesChanged, "set rule " + name);
   }
@@ -215,7 +220,7 @@ Status remove_vms_from_rules(Transaction& transaction, const std::vector<VmId>& 
       remaining.emplace(name, std::move(rule));
     }
   }
-  QFENCE_RETURN_IF_ERROR(install_rules(transaction, remaining, {}));
+  QFENCE_RETURN_IF_ERROR(install_rules(transaction, std::move(remaining), {}));
   for (const std::string& name : names) {
     transaction.emit_event(ClusterEventKind::kRulesChanged, "removed VM " + name);
   }
@@ -258,7 +263,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveRule& com
     return make_error(ErrorCode::kNotFound, "rule \"{}\" does not exist",
                       sanitize_text(command.name(), kMaxNameLength));
   }
-  QFENCE_RETURN_IF_ERROR(install_rules(transaction, rules, {}));
+  QFENCE_RETURN_IF_ERROR(install_rules(transaction, std::move(rules), {}));
   transaction.emit_event(ClusterEventKind::kRulesChanged, "removed rule " + command.name());
   reconcile_all_placements(transaction);
   return {};

@@ -20,7 +20,13 @@ class CopyOnWrite {
   bool is_shared() const { return node_ && node_->use_count() > 1; }
 
   // Unlike an assignment to get_mutable(), it never copies the previous value.
-  void assign(Value value) { node_ = new Node(std::move(value)); }
+  void assign(Value value) {
+    if (!node_ || is_shared()) {
+      node_ = new Node(std::move(value));
+    } else {
+      node_->value = std::move(value);
+    }
+  }
 
   // The reference must not be used after this object has been copied.
   Value& get_mutable() {

@@ -1,11 +1,21 @@
 #include "core/state/guests/uuid_checker.h"
 
 namespace qfence {
+namespace {
+
+bool has_new_xml(const Vm* vm, const cluster_pb::VmSpec& spec) {
+  return vm == nullptr || vm->get_latest_spec().libvirt_xml() != spec.libvirt_xml();
+}
+
+}  // namespace
 
 UuidChecker::UuidChecker(const ClusterState& state, const cluster_pb::ApplyVms& command)
     : state_(state) {
   for (const cluster_pb::VmSpec& spec : command.vms()) {
-    const std::string& uuid = uuids_[spec.name()] = get_start_uuid(spec.libvirt_xml(), spec.name());
+    const Vm* vm = state.find_vm(spec.name());
+    const std::string& uuid = uuids_[spec.name()] =
+        has_new_xml(vm, spec) ? get_start_uuid(spec.libvirt_xml(), spec.name())
+                              : vm->get_latest_spec().get_summary()->uuid;
     first_names_.emplace(uuid, spec.name());
   }
 }
@@ -27,9 +37,7 @@ Status UuidChecker::check_vm(const std::string& name) const {
 Status check_changed_uuids(const ClusterState& state, const cluster_pb::ApplyVms& command) {
   cluster_pb::ApplyVms changes;
   for (const cluster_pb::VmSpec& spec : command.vms()) {
-    if (const Vm* vm = state.find_vm(spec.name());
-        !spec.libvirt_xml().empty() &&
-        (vm == nullptr || vm->get_latest_spec().libvirt_xml() != spec.libvirt_xml())) {
+    if (!spec.libvirt_xml().empty() && has_new_xml(state.find_vm(spec.name()), spec)) {
       *changes.add_vms() = spec;
     }
   }

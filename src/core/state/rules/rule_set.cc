@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 #include <set>
 #include <string_view>
@@ -32,15 +31,20 @@ Result<std::vector<VmId>> resolve_names(
   return ids;
 }
 
-using VmsByTag = std::map<std::string_view, std::vector<VmId>>;
+using VmsByTag = std::unordered_map<std::string_view, std::vector<VmId>>;
 
-VmsByTag index_tags(const StateData& data, const std::vector<Rule>& rules) {
-  VmsByTag vms_by_tag;
-  if (std::ranges::any_of(rules, &Rule::tags_size) ||
-      std::ranges::any_of(rules, &Rule::after_tags_size)) {
-    for (const Vm& vm : data.vms) {
-      for (const std::string& tag : vm.spec->tags()) {
-        vms_by_tag[tag].push_back(vm.id);
+VmsByTag index_tags(const StateData& data, const std::set<std::string>& tags) {
+  VmsByTag vms_by_tag(tags.size());
+  if (tags.empty()) {
+    return vms_by_tag;
+  }
+  for (const std::string& tag : tags) {
+    vms_by_tag.try_emplace(tag);
+  }
+  for (const Vm& vm : data.vms) {
+    for (const std::string& tag : vm.spec->tags()) {
+      if (const auto entry = vms_by_tag.find(tag); entry != vms_by_tag.end()) {
+        entry->second.push_back(vm.id);
       }
     }
   }
@@ -230,8 +234,13 @@ bool RuleSet::is_affected_by(const Vm* vm, const StoredSpec& spec) const {
 
 Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
   std::ranges::sort(rules, {}, &Rule::name);
-  const VmsByTag vms_by_tag = index_tags(data, rules);
   RuleSet rule_set;
+  for (const Rule& rule : rules) {
+    rule_set.tags.insert(rule.tags().begin(), rule.tags().end());
+    rule_set.tags.insert(rule.after_tags().begin(), rule.after_tags().end());
+  }
+  const VmsByTag vms_by_tag = index_tags(data, rule_set.tags);
+  rule_set.rules.reserve(rules.size());
   for (Rule& rule : rules) {
     auto vms = resolve_names(data, rule, rule.vms());
     auto after = resolve_names(data, rule, rule.after());
@@ -239,8 +248,6 @@ Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
     QFENCE_RETURN_IF_ERROR(after);
     QFENCE_RETURN_IF_ERROR(add_tagged_vms(vms_by_tag, rule, false, *vms));
     QFENCE_RETURN_IF_ERROR(add_tagged_vms(vms_by_tag, rule, true, *after));
-    rule_set.tags.insert(rule.tags().begin(), rule.tags().end());
-    rule_set.tags.insert(rule.after_tags().begin(), rule.after_tags().end());
     for (const VmId vm : *vms) {
       rule_set.rule_indexes[vm].push_back(rule_set.rules.size());
     }

@@ -170,7 +170,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         .idempotency_key = header["Idempotency-Key"],
         .idempotency_fingerprint = header["Idempotency-Fingerprint"],
         .if_match = header[http::field::if_match],
-        .prefers_headroom_check = http::token_list(header["Prefer"]).exists("check-headroom")};
+        .prefers_headroom_check = http::token_list(header["Prefer"]).exists("check-headroom"),
+        .prefers_validation_only = http::token_list(header["Prefer"]).exists("validate-only")};
     is_keep_alive_ = header.keep_alive();
     admission_ = server_.handler.admit_request(request_);
     // A refused request's small body is read and dropped, which saves the client a new handshake.

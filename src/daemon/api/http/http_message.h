@@ -20,7 +20,8 @@ struct HttpRequest {
   std::string idempotency_fingerprint;  // Value of the Idempotency-Fingerprint header.
   std::string if_match;                 // Value of the If-Match header.
   std::string body;
-  bool prefers_headroom_check = false;  // The header "Prefer: check-headroom".
+  bool prefers_headroom_check = false;   // The header "Prefer: check-headroom".
+  bool prefers_validation_only = false;  // "Prefer: validate-only".
 };
 
 struct HttpResponse {
