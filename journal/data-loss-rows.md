@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Disk records](disk-records.md), [labels](image-labels.md) and the [QMP proxy](qmp-proxy.md) removed nine of the rows of 0.6.0's README, and narrowed eight.
+[Disk records](disk-records.md), [labels](image-labels.md) and the [QMP proxy](qmp-proxy.md) removed nine of the rows of 0.6.0's README, and only narrowed several others.
 A narrowed row is still a way to lose data. The table has each row, in that README's order. Unit tests are in tests/unit, and the others in tests/system.
 
 | | trigger | state | regression test |
@@ -21,7 +21,7 @@ A narrowed row is still a way to lose data. The table has each row, in that READ
 | 12 | A local pool or optional file, in an upgrade or a backup of 0.5.0 | Fixed: no live upgrade from 0.5.0, and its last host is not trusted | `LastHostInABackupOf050PinsNoDiskThatAFailedStartMayHaveLacked` |
 | 13 | Another VM's path hangs | Fixed: keys in the state | `RefusesEachAliasWhileTheOtherVmsPathHangs` |
 | 14 | `virsh` starts a copy on a host with an old list | Fixed: the hook asks for every shared disk | `test_hook_refuses_a_copy_of_a_vm_that_was_added_while_its_daemon_was_down`, `test_hook_finds_another_state_directory_although_the_configuration_is_invalid` |
-| 15 | libvirt deletes a TPM's state | Open | |
+| 15 | libvirt deletes a TPM's state | Narrowed: the copy follows each change at once | `NoticesEachChangeAtOnceAlsoAfterARestoration` |
 | 16 | Rolled-back state directories | Open: an assumption about operators | |
 | 17 | A SCSI target holds a write | Open: an assumption about hardware | |
 | 18 | Old hosts run after a restore | Open: an assumption about operators | |
@@ -33,6 +33,8 @@ A narrowed row is still a way to lose data. The table has each row, in that READ
 | 24 | An undetected tunnel | Open: an assumption about the network | |
 | 25 | A starved supervisor misses a switch | Fixed: the proxy | `guest_test`, `test_definition_follows_switches_that_libvirtd_has_missed` |
 | 26 | A BMC delays a keepalive | Open: an assumption about hardware | |
+
+Rows 1, 9 and 25 need this release's supervisor, so a guest of 0.6.0 has them until its host's drain.
 
 ## Labels are written ahead (1)
 
@@ -71,6 +73,9 @@ So a restore counts every disk as used. The price is that a disk which never was
 
 ## What was tried on the open rows
 
+- **15.** The guard now waits on inotify instead of a timer. No watcher can close the race, since another host may delete the file before it is read.
+  A link in place of the directory would survive libvirt's deletion, but swtpm's AppArmor profile names the real path, and its writes would fail until the link is back. That was not built.
+- **23.** Only a synchronous write closes the interval. libvirt has no cache mode for a flash image, and OVMF programs it one byte at a time.
 - **20.** The storage crosses the partition that [the proof](bugs/bug-core-14.md) relies on, so a heartbeat there could refute the operator. But each storage that can hold one already has a fence or QEMU's locks, which stop the second writer.
   On a plain shared device there is no place for it.
 - **19.** Two copies of a backup share nothing but the storage, and a block device has no place for a label. No storage checks the epochs of such a VM.
@@ -79,3 +84,6 @@ So a restore counts every disk as used. The price is that a disk which never was
 
 A restored cluster counts incarnations from 1 again, and the lab's checker joined a host's leases of both clusters. It then reported P2 for a start after the restore.
 Two tests had hidden that by rewriting the lease logs. The checker now ends an incarnation at each crash of its host.
+
+The testbed's checker had a similar fault. A block commit writes a guest's earlier records again, with the same instance, whereas a lost write shows as a *new* instance that repeats a number.
+The scenario `interrupted-jobs` therefore counts only the first write of each record.

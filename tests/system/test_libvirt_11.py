@@ -71,7 +71,8 @@ def start_guest_with_data_file(lab):
     image.chmod(0o666)
     qcow2_xml = xml.replace(str(data_file), str(image)).replace("name='qemu'", "type='qcow2'")
     add_vm(lab, "db", qcow2_xml)
-    wait_until(lambda: f"data file {data_file}" in lab.get_vms()["db"].get("problem", ""), 120)
+    assert "problem" not in wait_for_state(lab, "db", "running")
+    assert f"{data_file} " in lab.run_cli("disk", "list", "db").stdout
     return xml, qcow2_xml, data_file
 
 

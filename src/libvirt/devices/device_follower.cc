@@ -17,21 +17,6 @@ constexpr Duration kForgottenSwitchTime = 5s;
 // describe.
 constexpr Duration kDescriptionTimeout = 60s;
 
-// libvirt also opens a data file that only an image's header names, and no VM has claimed.
-std::string describe_unclaimed_data_file(const std::string& xml, const std::string& devices) {
-  const std::vector<WritableDisk> claims = list_disk_images(xml, "", false);
-  for (const WritableDisk& image : list_disk_images(devices, "", false)) {
-    if (image.is_secondary && image.is_written() &&
-        std::ranges::count(claims, image.identity, &WritableDisk::identity) == 0) {
-      return fmt::format(
-          "libvirt_xml omits the data file {}, so another VM could be given it; add a <dataStore> "
-          "to the disk's <source>",
-          image.identity);
-    }
-  }
-  return {};
-}
-
 std::string describe_forgotten_switch(const std::string& live_xml, const std::string& devices) {
   std::vector<std::string> images;
   const std::vector<WritableDisk> known_disks = list_writable_disks(live_xml, "", false);
@@ -71,15 +56,10 @@ class DeviceFollower : public SupervisorModule {
   void report_devices(const std::string& xml) {
     const Status status = check_devices(parse_xml(xml), domain_.get_options().get_context());
     domain_.set_problem("devices", status ? "" : status.error().message);
-    const std::string& devices = reporter_.get_devices();
-    const std::string& committed_xml = reporter_.get_committed_xml();
-    domain_.set_problem("unclaimed",
-                        describe_unclaimed_data_file(
-                            follow_devices(committed_xml, committed_xml, devices), devices));
     secure_time_ = {};
     if (reporter_.get_sequence() != 0) {
       domain_.get_control().update_status([&](SupervisorStatus& report) {
-        report.set_devices(devices);
+        report.set_devices(reporter_.get_devices());
         report.set_device_sequence(reporter_.get_sequence());
       });
     }

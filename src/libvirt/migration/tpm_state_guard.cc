@@ -1,13 +1,16 @@
 #include "libvirt/migration/tpm_state_guard.h"
 
 #include <fcntl.h>
+#include <sys/inotify.h>
 #include <unistd.h>
 
 #include <array>
 #include <map>
 #include <sstream>
 
+#include "base/os/clock.h"
 #include "base/os/files.h"
+#include "base/os/task_queue.h"
 #include "base/os/threads.h"
 #include "images/image_access.h"
 #include "libvirt/devices/domain_status.h"
@@ -120,12 +123,26 @@ Status restore_state_file(const TpmLocation& location, const char* name) {
 
 }  // namespace
 
+TpmStateGuard::TpmStateGuard(TpmLocation location)
+    : location_(std::move(location)), changes_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {}
+
+bool TpmStateGuard::wait_for_change(Duration timeout) const {
+  return !wait_until_readable({changes_.get()}, read_monotonic_time() + timeout).empty();
+}
+
 // The next call repeats any step that fails.
 void TpmStateGuard::check_state() {
   if (location_.kind == TpmLocation::Kind::kFile) {
     link_state_file(location_);
     return;
   }
+  // swtpm renames each new state into its directory, which a restoration creates anew.
+  for (std::array<char, 4096> events{}; ::read(changes_.get(), events.data(), events.size()) > 0;) {
+  }
+  call_with_owner_fallback(location_.path, [&] {
+    return ::inotify_add_watch(changes_.get(), location_.path.c_str(),
+                               IN_MOVED_TO | IN_DELETE_SELF) >= 0;
+  });
   for (const char* name : kTpmStateNames) {
     const std::filesystem::path path = location_.path / name;
     const FileDescriptor file = open_image(path, O_RDONLY);
@@ -150,9 +167,9 @@ void start_tpm_state_guard(const TpmLocation& location) {
   constexpr Duration kCheckInterval = 1s;
   start_thread("tpm-guard", [=](const std::stop_token& stop_token) {
     TpmStateGuard guard(location);
-    guard.check_state();
-    while (sleep_unless_stopped(stop_token, kCheckInterval)) {
+    while (!stop_token.stop_requested()) {
       guard.check_state();
+      guard.wait_for_change(kCheckInterval);
     }
   }).detach();
 }

@@ -9,7 +9,9 @@
 #include <filesystem>
 #include <string>
 
+#include "base/os/file_descriptor.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "libvirt/launch/firmware_state.h"
 
 namespace qfence {
@@ -18,20 +20,23 @@ namespace qfence {
 // one beside its <source>.
 class TpmStateGuard {
  public:
-  explicit TpmStateGuard(TpmLocation location) : location_(std::move(location)) {}
+  explicit TpmStateGuard(TpmLocation location);
 
   // Reads and saves the state, or restores the last one if it is gone.
   void check_state();
+  // Returns whether this host has replaced or deleted the state since check_state().
+  bool wait_for_change(Duration timeout) const;
 
  private:
   TpmLocation location_;
+  FileDescriptor changes_;            // Of inotify.
   std::filesystem::path state_path_;  // Empty until a state has been read.
   struct stat state_status_{};
   std::string state_;
   std::string saved_state_;
 };
 
-// Calls check_state() once a second until the process ends.
+// Calls check_state() after each change, and once a second, until the process ends.
 void start_tpm_state_guard(const TpmLocation& location);
 
 // Returns the ROOT of the libvirtd that owns pid_directory, or an empty path if that is unknown.

@@ -75,6 +75,31 @@ TEST(TpmStateGuardTest, RestoresASourceFileWithTheWritesThatFollowedItsDeletion)
   std::filesystem::remove_all(root);
 }
 
+TEST(TpmStateGuardTest, NoticesEachChangeAtOnceAlsoAfterARestoration) {
+  const std::filesystem::path root = testing::TempDir() + fmt::format("tpm-{}", ::getpid());
+  const std::filesystem::path path = root / "uuid/tpm2/tpm2-00.permall";
+  std::filesystem::create_directories(path.parent_path());
+  TpmStateGuard guard(TpmLocation{path.parent_path()});
+  const auto handle_changes = [&] {
+    for (int count = 0; guard.wait_for_change(0s); ++count) {
+      ASSERT_LT(count, 3);
+      guard.check_state();
+    }
+    guard.check_state();
+  };
+  guard.check_state();
+  for (const std::string state : {"first", "second"}) {
+    ASSERT_TRUE(write_file_atomically(path, state));
+    EXPECT_TRUE(guard.wait_for_change(0s));
+    handle_changes();
+    std::filesystem::remove_all(root / "uuid");
+    EXPECT_TRUE(guard.wait_for_change(0s));
+    handle_changes();
+    EXPECT_EQ(read_file(path, 100).value_or(""), state);
+  }
+  std::filesystem::remove_all(root);
+}
+
 TEST(TpmStateGuardTest, SystemDaemonHasAFixedRoot) {
   EXPECT_EQ(find_tpm_root("/run/libvirt/qemu"), "/var/lib/libvirt/swtpm");
 }
@@ -92,7 +117,7 @@ TEST(TpmStateGuardKnownIssueTest, RestoresAChangeThatFollowedTheLastCheck) {
   const Result<std::string> state = read_file(path, 100);
   std::filesystem::remove_all(root);
   ASSERT_TRUE(state);
-  CHECK_KNOWN_ISSUE(*state == "second", "a deletion loses the last second's change of a TPM");
+  CHECK_KNOWN_ISSUE(*state == "second", "a deletion can precede the guard's read of a change");
 }
 
 }  // namespace
