@@ -24,7 +24,8 @@ The image lock stays the barrier, and the drain time never depends on the fence.
 
 The writer has an NFSv4.1 session of its own, through libtirpc. Debian 12's libnfs 4.0 has no EXCHANGE_ID. Minor version 0 would need no session, but servers can switch it off.
 
-- Each operation ends with a SETATTR of the directory, a READDIR and a READLINK of the highest generation. The SETATTR makes an earlier copy's link durable, and is the probe's write.
+- Each operation ends with a SETATTR of the directory, a READDIR and a READLINK of the highest generation. The SETATTR makes an earlier copy's link durable, and is the leader's probe.
+- The host's probe also creates and removes a link. With the SETATTR alone, hosts kept the short lease on an export without a free inode, could not win, and paused their guests when only the cluster network failed (`nfs-full-export`).
 - Links of the current incarnation are never removed. Removing those below the highest looked safe, but a host can begin a generation before the `Disable` of the won one is committed.
 - A client cannot see an `async` export. A lost `alive` is the case that the storage fence covers.
 
@@ -55,6 +56,17 @@ With self-fencing disabled, and a write pending when the host was cut off (`nfs-
 UEFI variables and TPM state are written without native AIO, which we took for the second row. That was [wrong for UEFI variables](fence-coverage.md).
 
 nfs-ganesha 4.3 with its memory backend gave the same statuses for a superseded, a confirmed and a repeated id, and listed 3,000 links. No guest ran on it.
+
+## Fencing a host that stays online
+
+A host that loses one NFS server leaves its killed guests hung, and down. On SCSI the cluster fences such a host on that unit alone. We did not build the same here, because one fault would leave the server as the only barrier, and it accepts a killed `pwrite`.
+qfence demands `io='native'`, but QEMU 8.2 and later fall back to `pwrite` when `io_setup` fails, as at `fs.aio-max-nr`, and report that only in their log (`raw_check_linux_aio`).
+
+| Guard | Problem |
+|---|---|
+| Fence only while the hung process still holds its locks | An idle guest hangs in its unlock, and looks exactly like one with an abandoned `pwrite`. |
+| The supervisor finds an AIO ring in QEMU's mappings | The best candidate. The fallback happens at a disk's first request, for each I/O thread, so it is a lasting check and a new report. |
+| The filter blocks that server until the host's reset | Keeps both barriers. The filter has no rule for one address, and the host still needs the reset. |
 
 ## What is open
 

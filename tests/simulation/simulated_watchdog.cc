@@ -557,7 +557,7 @@ void SimulatedWatchdog::schedule_effect(ProcessKey key, Duration delay,
   });
 }
 
-void SimulatedWatchdog::schedule_after_fault(ProcessKey key, bool VmFault::*fault, Duration delay,
+void SimulatedWatchdog::schedule_after_fault(ProcessKey key, bool VmFault::* fault, Duration delay,
                                              const std::function<void(Process&)>& effect) {
   schedule_effect(key, delay, [this, key, fault, effect](Process& process) {
     if (environment_.vm_faults[process.spec->name()].*fault ||

@@ -51,7 +51,7 @@ class FileDriver : public StorageDriver {
 
   Status probe(const Request& request, Reply& reply) override {
     const std::filesystem::path root = request.spec().path();
-    struct stat status {};
+    struct stat status{};
     if (::stat(root.c_str(), &status) != 0) {
       return make_errno_error("access " + root.string());
     }

@@ -207,9 +207,9 @@ def _restore_beside_old_host(testbed: Testbed) -> None:
         host.run_script("mv /etc/qfence/state /var/lib/qfence; sync")
 
     with testbed.expect_failover(old_host):
-        disable_self_fencing(testbed, old_host)
         map_concurrently(lambda host: host.run_script("systemctl disable qfenced; sync"), hosts)
-        testbed.cut_power(hosts)
+        testbed.cut_power(hosts)  # First, or they would fence the old host after the short lease.
+        disable_self_fencing(testbed, old_host)
         map_concurrently(replace_state, hosts)
         shutil.copytree(directory, CLUSTER_DIRECTORY, dirs_exist_ok=True)
         testbed.wait_for_writes(timeout_s=10)

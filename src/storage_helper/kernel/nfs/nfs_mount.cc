@@ -20,7 +20,7 @@ constexpr std::uint64_t kWriteByte = 101;
 constexpr std::uint64_t kUnsharedWriteByte = 201;
 
 Result<struct statx> read_mount_status(const std::filesystem::path& path) {
-  struct statx status {};
+  struct statx status{};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID | STATX_INO, &status) != 0) {
     return make_errno_error("access " + path.string());
   }
