@@ -17,6 +17,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Verifying the short lease as a whole](short-lease-verification.md)
 - [Which images an early start needs fenced](fence-coverage.md)
 - [The short lease with failed OSDs, and with other watchdog devices](short-lease-gaps.md)
+- [The short lease's tolerances on real storage](short-lease-tolerances.md)
 - [The grace period after a stall](stall-grace.md)
 - [Resuming after a stall](resuming-after-stalls.md)
 - [When a host that renews its lease is revoked](revoking-renewing-hosts.md)

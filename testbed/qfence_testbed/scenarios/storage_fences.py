@@ -197,7 +197,7 @@ def _restore_beside_old_host(testbed: Testbed) -> None:
     settings, _, *tables = (testbed.work_directory / "cluster.toml").read_text().split("[[hosts]]")
     description_path.write_text("[[hosts]]".join([settings, *tables]))
     testbed.run_qfence("cluster", "restore", description_path, "--backup", backup_path,
-                       "--output", directory, "--old-hosts-are-stopped")
+                       "--output", directory, "--old-hosts-are-stopped", "--trust-backup-disks")
 
     def replace_state(host: Machine) -> None:
         host.restore_power()
