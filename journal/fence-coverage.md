@@ -10,7 +10,7 @@ A VM starts after the short lease only if a confirmed storage fence covers all t
 | UEFI variables on NFSv4, beside a disk | The inspection requires QEMU's lock | A live and a killed QEMU each had a dirty page at the fence. Neither page reached the server. |
 | The same beside disks on other storage | That datastore is inspected and fenced too, and the successor's supervisor awaits the lock | `late-nvram-on-nfs`: with disks on Ceph, neither page reached the server, and the starts followed the host's silence after 13.4 s. |
 | UEFI variables on Ceph, beside a disk | The inspection lists their client | The same two writes were rejected. |
-| A backing image or a job's target on NFSv4 | A writer needs a lock that excludes the successor's | The old host's `blockcommit` failed with `Failed to get "write" lock`. For the monitor proxy, the scenario now tries `qemu-io` and leaves the supervisors running; that version has not been run. |
+| A backing image or a job's target on NFSv4 | A writer needs a lock that excludes the successor's | The old host's `blockcommit`, and in a later run `qemu-io`, failed with `Failed to get "write" lock`. |
 | The same on the SCSI unit of a disk; an RBD snapshot | The reservation covers the unit; Ceph writes no snapshot | Reasoned |
 | NBD with a `<host>` | `storage_enforces_epochs`, and the host offers that address as a shard | Unit tests, the model, and the simulator with a server that ignores epochs; no guest ran |
 | TPM state | **Not covered** | The server accepted swtpm's write after the fence. |

@@ -58,7 +58,7 @@ Three emulated hosts with two paths each, default settings and no AppArmor, at a
 So the slot alone gains 29 s, and the reinstatement another 9 s.
 
 Twelve busy guests survived total silence of one host for 6, 9 and 10 s, that of all for 90 s, and the loss of only the storage for 90 to 100 s. In the runs of 6, 9 and 90 s none drained, the filter blocked each, and no host was reset. They wrote again 2.5 to 3.6 s after the short stalls, and 4.4 to 10.9 s after the long one.
-A host is on the short lease again only once its kernel's sessions have reconnected: 3 to 4 s after a short stall in four runs, and 6 to 10 s after the long one. A fifth took **9 s**, which misses the tolerance of 5 s: 4 s until the datastore answered, and 5 s that were not traced, in which the writer is started again. Without the cluster network for 30 s, each host won its slot, and no guest paused.
+A host is on the short lease again only once its kernel's sessions have reconnected: 3 to 4 s after a short stall in four runs, and 6 to 10 s after the long one. A fifth took **9 s**, which misses the tolerance of 5 s: 4 s until the datastore answered, and 5 s in which the writer was started again. That is [fixed](short-lease-tolerances.md). Without the cluster network for 30 s, each host won its slot, and no guest paused.
 
 Without qfence, with one write held in the target (`iscsi-late-writes`):
 
@@ -83,10 +83,9 @@ A host that is revoked with unsent NFS writes is still reset.
 
 ## What is open
 
-- **`fence-without-answer` missed P3 once**, at a load average of about 90. Its start was issued 9 s after the storage returned; the first emulated launch timed out, and the second took 79 s. Without a fault, a launch there took 44 s, and 21 s through `virsh`. Each probe now reads its paths' attributes from sysfs, and that cost was not measured.
-- No array, IPv6 portal, bound interface, 4 KiB logical block or real LVM was run, and no rack: LIO serializes the logins of a portal group.
+- **`fence-without-answer` missed P3 once**, at a load average of about 90. Its start was issued 9 s after the storage returned; the first emulated launch timed out, and the second took 79 s. Without a fault, a launch there took 44 s, and 21 s through `virsh`. A [later run](short-lease-tolerances.md) passed, and measured the probes' cost.
+- No array, IPv6 portal, bound interface or 4 KiB logical block was run, and no rack: LIO serializes the logins of a portal group.
 - On LIO, the testbed cannot show that the writer's registration is needed.
-- A VM that is defined later, and names the slot volume through another link, is not refused. qfence stops writing once the guest has overwritten the label.
 
 ## Wrong guesses
 
