@@ -162,6 +162,9 @@ def test_drain_names_the_vm_that_cannot_move_and_rebalancing_ends(start_model_ap
     with open_dashboard(api.address, api.admin_token) as page:
         page.click_button("#racks", host)
         page.click_button("#dialog", "Drain")
+        page.wait_for_text("#dialog .bad", "vm-17 would find no other host")
+        page.find_element("#dialog button.primary:disabled")
+        page.find_element("#dialog input[type=checkbox]").click()
         page.wait_for_text("#dialog", "vm-17 cannot move")
         page.click_button("#dialog", "Drain")
         page.wait_for_text("#notifications", "vm-17 cannot move")

@@ -10,7 +10,7 @@
 namespace qfence {
 namespace {
 
-// Ascending. Precondition: `state` is settled.
+// Ascending. Unless `state` is settled, a later plan may place some of them.
 std::vector<VmId> list_unplaced_vms(const ClusterState& state, const HostHealth& health) {
   std::vector<VmId> ids = compute_plan(state, health, health.get_time_ms(state)).blocked_vms;
   std::erase_if(ids,
@@ -37,6 +37,9 @@ ClusterState predict_placements(const ClusterState& state, const HostHealth& hea
 
 Status check_completion(const ClusterState& before, const ClusterState& after, HostHealth health) {
   health.lagging_hosts.clear();  // A lag only delays the drain.
+  if (list_unplaced_vms(after, health).empty() && collect_failing_hosts(after, health).empty()) {
+    return {};  // One plan has a host for every VM.
+  }
   const ClusterState outcome = predict_placements(after, health);
   const std::vector<VmId> unplaced_ids = list_unplaced_vms(outcome, health);
   if (unplaced_ids.empty()) {

@@ -119,6 +119,23 @@ class RollAssessment {
     return !vm.history.empty() && vm.history.back().revision > LogIndex(roll_.accepted_revision());
   }
 
+  // A guest that survives goes from kMigrating through kStarting to kRunning.
+  bool has_restarted_in_migration(const Vm& vm) const {
+    bool is_migrating = false;
+    for (const VmTransition& transition : vm.history) {
+      if (transition.state == VmState::kMigrating || transition.state == VmState::kRunning) {
+        is_migrating = transition.state == VmState::kMigrating;
+      } else if (transition.state != VmState::kStarting && std::exchange(is_migrating, false) &&
+                 transition.revision > LogIndex(roll_.accepted_revision()) &&
+                 (transition.cause == VmCause::kCrashed ||
+                  transition.cause == VmCause::kMigrationAborted ||
+                  transition.cause == VmCause::kStartFailed)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void add_vms() {
     const bool is_draining = roll_.phase() == Roll::DRAINING;
     const bool is_restoring = roll_.phase() == Roll::RESTORING;
@@ -128,6 +145,9 @@ class RollAssessment {
           batch_.contains(vm.drained_from) ? state_.find_host(vm.drained_from) : nullptr;
       if (vm.state == VmState::kError && is_new(vm)) {
         failures.push_back(describe_vm(vm));
+      } else if (has_restarted_in_migration(vm)) {
+        failures.push_back(
+            fmt::format("the live migration of VM {} has ended in a restart", vm.get_name()));
       } else if (is_draining && (batch_.contains(vm.host) || batch_.contains(vm.target_host))) {
         add_move(vm, blocked_moves.explain_move(vm), "cannot leave its host", blockers);
       } else if (!vm.is_active()) {

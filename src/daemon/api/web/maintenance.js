@@ -52,8 +52,11 @@ export async function confirmDrain(kind, name) {
     const names = vms.filter((vm) => Boolean(vm.live_migration) === isLive).map((vm) => vm.name);
     return createElement('p', { className: 'scroll short' }, `${effect}: ${names.join(', ') || 'no VM'}.`);
   };
-  confirmChange(() => makeDrainChange('Drain', kind, name),
-    [describeVms('Stops, then starts on another host', false), describeVms('Migrates, and keeps running', true)], basis);
+  const checkbox = createElement('input', { type: 'checkbox' });
+  confirmChange(() => makeDrainChange('Drain', kind, name, { force: checkbox.checked }), [
+    describeVms('Stops, then starts on another host', false), describeVms('Migrates, and keeps running', true),
+    createElement('label', {}, checkbox, ' Force it, also if a VM cannot move or the majority needs these hosts.'),
+  ], basis);
 }
 
 export async function confirmUndrain(kind, name, restores = false) {
