@@ -91,6 +91,7 @@ def exercise_cluster_routes(send):
     send("POST", "/v1/cluster/unhold", body={"selectors": ["all"]})
     send("POST", "/v1/tokens", body={"name": "prometheus", "role": "read_only"})
     send("GET", "/v1/tokens")
+    send("GET", "/v1/token")
     send("DELETE", "/v1/tokens/{name}", "prometheus")
     for operation in ["disarm", "arm"]:
         send("POST", "/v1/cluster/" + operation)
