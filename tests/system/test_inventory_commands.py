@@ -107,3 +107,13 @@ def test_completion_offers_commands_and_options(line, expected):
               + 'COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _qfence; echo "${COMPREPLY[@]}"')
     output = subprocess.check_output(["bash", "-c", script, "bash", *line.split()], text=True)
     assert output.strip() == expected
+
+
+def test_inventory_errors_name_their_cause(tmp_path):
+    for name, content, expected_text in [
+            ("a.csv", "name,memory_mib,vcpus\nбаза-1,64,1\n", 'VM name "база-1" has a character'),
+            ("d.csv", "name,memory_mib,vcpus\na\u202eb,64,1\n", r'"a\u202eb"'),
+            ("b.csv", "name,memory_mib,vcpus\ndb,64,1\n```\n", "Markdown code fence"),
+            ("c.toml", "[[vms]]\nmemory_mib = 64\nvcpus = 1\n", "this VM has no name")]:
+        (tmp_path / name).write_text(content)
+        assert expected_text in run_cli("vm", "validate", tmp_path / name, expected_status=1).stderr

@@ -108,6 +108,11 @@ bool check_comment_prefix(const CsvHeader& header, const CsvRow& row, InventoryB
 }
 
 void add_row(const CsvHeader& header, const CsvRow& row, InventoryBuilder& builder) {
+  if (trim_text(row.cells[0]).starts_with("```")) {
+    builder.check_status(row.line, make_error(ErrorCode::kInvalidArgument,
+                                              "this line is a Markdown code fence; remove it"));
+    return;
+  }
   if (!check_comment_prefix(header, row, builder) ||
       !builder.check_status(row.line, check_row_shape(header, row))) {
     return;

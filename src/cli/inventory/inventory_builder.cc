@@ -1,5 +1,6 @@
 #include "cli/inventory/inventory_builder.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/os/threads.h"
@@ -15,6 +16,41 @@ namespace qfence {
 namespace {
 
 constexpr std::size_t kMaxListedErrorCount = kMaxVmCount;
+
+bool is_ascii(char byte) { return (byte & 0x80) == 0; }
+
+// Like sanitize_text(), but keeps printable UTF-8, and escapes other code points.
+std::string sanitize_message(std::string_view message) {
+  message = message.substr(0, 512);
+  std::string result;
+  while (!message.empty()) {
+    const bool is_ascii_run = is_ascii(message.front());
+    const auto* end = std::ranges::find(message, !is_ascii_run, is_ascii);
+    const std::string_view run(message.begin(), end);
+    if (is_ascii_run || !is_valid_utf8(run)) {
+      result += sanitize_text(run);
+    } else {
+      const std::string quoted = fmt::format("{:?}", run);
+      result.append(quoted, 1, quoted.size() - 2);
+    }
+    message.remove_prefix(run.size());
+  }
+  return result;
+}
+
+// The state's message would show an empty name, or one question mark for each byte.
+Status check_vm_name(const std::string& name) {
+  if (name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "this VM has no name");
+  }
+  if (!std::ranges::all_of(name, is_ascii)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "VM name \"{}\" has a character that is not ASCII; use letters, digits, '.', "
+                      "'_' or '-'",
+                      name.substr(0, 2 * kMaxNameLength));
+  }
+  return {};
+}
 
 Status register_name(std::string_view kind, const std::string& name, std::size_t line,
                      std::size_t max_count, std::unordered_map<std::string, std::size_t>& lines) {
@@ -33,7 +69,7 @@ Status register_name(std::string_view kind, const std::string& name, std::size_t
 }  // namespace
 
 void InventoryBuilder::add_vm(std::size_t line, cluster_pb::VmSpec vm) {
-  if (!check_status(line, validate_vm_spec(vm))) {
+  if (!check_status(line, check_vm_name(vm.name())) || !check_status(line, validate_vm_spec(vm))) {
     return;
   }
   if (check_status(line, register_name("VM", vm.name(), line, kMaxVmCount, vm_lines_))) {
@@ -139,12 +175,12 @@ Status InventoryBuilder::load_webhook(const std::string& path) {
 
 void InventoryBuilder::add_warning(std::size_t line, std::string_view message) {
   inventory_.warnings.push_back(
-      fmt::format("{}:{}: {}", source_name_, line, sanitize_text(message)));
+      fmt::format("{}:{}: {}", source_name_, line, sanitize_message(message)));
 }
 
 bool InventoryBuilder::check_status(std::size_t line, const Status& status) {
   if (!status && ++error_count_ <= kMaxListedErrorCount) {
-    errors_by_line_.emplace(line, sanitize_text(status.error().message));
+    errors_by_line_.emplace(line, sanitize_message(status.error().message));
   }
   return status.has_value();
 }

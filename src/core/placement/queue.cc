@@ -1,5 +1,7 @@
 #include "core/placement/queue.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "core/placement/cluster_restart.h"
@@ -50,6 +52,27 @@ std::string describe_drained_destination(const PlanContext& context, const Vm& v
   return {};
 }
 
+// Names what would keep `vm` queued even if capacity were freed; empty if nothing would.
+std::string describe_other_blocker(const PlanContext& context, const Vm& vm) {
+  if (const auto dependency = describe_dependency(context, vm)) {
+    return "; also, " + *dependency;
+  }
+  const RuleFilter filter(context.state, vm);
+  std::set<std::string> rule_names;
+  for (const Host& host : context.state.get_hosts()) {
+    if (context.is_usable(host)) {
+      const cluster_pb::Rule* rule = filter.find_violated_rule(host);
+      if (rule == nullptr || vm.get_size().fits_in(host.get_free_resources())) {
+        return {};  // In the second case, the reason names the rule.
+      }
+      rule_names.insert(rule->name());
+    }
+  }
+  return rule_names.empty() ? ""
+                            : fmt::format("; also, each usable host is excluded by rule {}",
+                                          fmt::join(rule_names, " or "));
+}
+
 std::string explain_queued(const PlanContext& context, const Vm& vm) {
   const ClusterState& state = context.state;
   if (ClusterRestart(context).get_wait_end_ms(vm)) {
@@ -69,7 +92,8 @@ std::string explain_queued(const PlanContext& context, const Vm& vm) {
         state.list_vm_ids(VmState::kMigrating),
         [&](VmId id) { return state.find_vm(id)->cause == VmCause::kDefragmented; });
     return migration_count == 0
-               ? *reason + describe_drained_destination(context, vm)
+               ? *reason + describe_other_blocker(context, vm) +
+                     describe_drained_destination(context, vm)
                : fmt::format("{}; {} live migrations are making room", *reason, migration_count);
   }
   return describe_dependency(context, vm)

@@ -86,8 +86,7 @@ bool matches_pattern(std::string_view name, std::string_view pattern) {
 Status add_matching_vms(const ClusterState& state, const std::string& pattern,
                         std::vector<VmId>& ids) {
   std::string name = pattern;
-  std::ranges::replace_if(
-      name, [](char letter) { return letter == '*' || letter == '?'; }, 'x');
+  std::ranges::replace_if(name, [](char letter) { return letter == '*' || letter == '?'; }, 'x');
   QFENCE_RETURN_IF_ERROR(validate_name("pattern, with x for each * and ?,", name));
   bool has_match = false;
   for (const Vm& vm : state.get_vms()) {

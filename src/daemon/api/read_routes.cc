@@ -99,6 +99,7 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   }
   const bool lists_specs = query.contains("view");
   const std::optional<bool> enabled = find_flag(query, "enabled");
+  const std::optional<bool> host_failed = find_flag(query, "host_failed");
   const std::optional<std::string_view> tag = find_text(query, "tag");
   const std::optional<std::string_view> readiness = find_text(query, "readiness");
   const Result<std::vector<VmId>> ids = select_queried_vms(state, query, std::nullopt);
@@ -110,6 +111,7 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
                             state.find_host(vm.get_assigned_host())) &&
         (!tag || has_tag(vm, *tag)) && enabled.value_or(vm.is_enabled) == vm.is_enabled &&
         (!readiness || readiness == get_readiness_name(get_reported_readiness(view, vm))) &&
+        (!host_failed || host_failed == view.is_on_failed_host(vm)) &&
         !(lists_specs && vm.is_removed) &&
         (ids->empty() || std::ranges::binary_search(*ids, vm.id))) {
       page.add_match(vm.id.get_value(), vm);
@@ -268,8 +270,8 @@ std::vector<Route> make_read_routes(ApiContext& context) {
     };
   };
   add_route("/v1/vms", limit_time(list_vms),
-            {"vm", "state", "readiness", "host", "rack", "enabled", "tag", "search", "view",
-             "limit", "cursor"});
+            {"vm", "state", "readiness", "host", "rack", "enabled", "host_failed", "tag", "search",
+             "view", "limit", "cursor"});
   add_route("/v1/vms/{name}", make_vm_reader(render_vm));
   add_route("/v1/vms/{name}/explain", make_vm_reader(render_vm_explanation));
   add_route("/v1/disks", limit_time(list_images), {"vm", "all", "limit", "cursor"});

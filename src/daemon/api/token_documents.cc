@@ -10,6 +10,8 @@
 namespace qfence {
 namespace {
 
+using Fields = Json::object_t;
+
 Fields encode_token(const ClusterView& view, const cluster_pb::ApiToken& token) {
   constexpr std::array kRoleNames{"read_only", "admin", "operator"};
   const std::int64_t expiry_time_ms =

@@ -212,6 +212,23 @@ TEST_F(SingleHostTest, QueueReasonNamesTheMissingResource) {
   EXPECT_THAT(explain_vm("wide"), HasSubstr("vcpus=9, and no usable host has more than 8 free"));
 }
 
+TEST_F(ShortageTest, QueueReasonAlsoNamesARuleOrDependencyThatCapacityWouldNotSatisfy) {
+  start_vm("resident", "r1-h1", 1024);
+  start_vm("other", "r1-h2", 1024);
+  fence_rack("r2");
+  for (const char* name : {"separate", "dependent"}) {
+    add_vm(name, {8192, 1});
+  }
+  execute(
+      "set_rule { rule { name: 'apart' kind: RACK_ANTI_AFFINITY vms: ['resident', 'separate'] } }");
+  execute(
+      "set_rule { rule { name: 'order' kind: START_AFTER vms: 'dependent' after: 'separate' } }");
+  settle();
+  EXPECT_THAT(explain_vm("separate"),
+              HasSubstr("also, each usable host is excluded by rule apart"));
+  EXPECT_THAT(explain_vm("dependent"), HasSubstr("also, it starts after VM separate"));
+}
+
 TEST_F(SingleHostTest, PreemptionStopsOnlyAsManyLowestPriorityVmsAsNeeded) {
   update_settings("preemption: true");
   start_vm("lowest", "r1-h1", 2048, "priority: 100");

@@ -9,8 +9,8 @@
 namespace qfence {
 namespace {
 
-constexpr std::array<std::string_view, 6> kFlagParameters = {"all",    "dry_run", "enabled",
-                                                             "follow", "silent",  "stale"};
+constexpr std::array<std::string_view, 7> kFlagParameters = {
+    "all", "dry_run", "enabled", "host_failed", "follow", "silent", "stale"};
 constexpr std::array<std::string_view, 4> kIntegerParameters = {"after", "cursor", "limit",
                                                                 "since_ms"};
 

@@ -3,7 +3,7 @@
 
 import { sendRequest } from './api.js';
 import { confirmChange, readBasis } from './changes.js';
-import { reportError, showDialog } from './dialogs.js';
+import { closeDialog, reportError, showDialog } from './dialogs.js';
 import { createButton, createElement } from './dom.js';
 import { formatCount, formatQuantity } from './format.js';
 import { PRECONDITIONS_BY_VERB, describePreemption, isActive, isRunning, listMovingVms, listPlacements } from './vm-changes.js';
@@ -63,8 +63,18 @@ function describeTagChange(originals, tag, isAdded) {
 export async function confirmBulkChange(verb, selectedVms) {
   const { effect, checkVm, tagField } = ACTIONS_BY_VERB[verb];
   const isMove = checkVm === checkMoved;
+  const isApplicable = (vm) => !vm.isRemoved && (PRECONDITIONS_BY_VERB[verb]?.(vm) ?? true);
+  const listRemainingVms = async () => (await readVms(listNames(selectedVms))).filter(isApplicable);
   const readSelection = () => readVms(listNames(selectedVms)).then((current) => (isMove ? listMovingVms(current) : current));
-  const basis = await readBasis(readSelection, isMove ? listPlacements : listNames, () => confirmBulkChange(verb, selectedVms));
+  const describeSelection = (current) => [(isMove ? listPlacements : listNames)(current), current.map(isApplicable)];
+  const basis = await readBasis(readSelection, describeSelection, async () => {
+    const remainingVms = await listRemainingVms();
+    if (remainingVms.length === 0) {
+      closeDialog();
+      throw new Error(`${verb} no longer applies to any selected VM, so nothing was submitted.`);
+    }
+    await confirmBulkChange(verb, remainingVms);
+  });
   const vms = basis.value;
   const names = listNames(vms);
   const tagInput = createElement('input');
@@ -73,6 +83,7 @@ export async function confirmBulkChange(verb, selectedVms) {
     name: vms.length > 1 ? formatQuantity(vms.length, 'VM') : names[0],
     subjects: names.map((name) => `vms/${name}`),
     path: 'vms/change',
+    isIncomplete: tagField && !tagInput.value.trim(),
     body: {
       vms: names.slice(0, selectedVms.length),
       ...(tagField ? { action: 'set', [tagField]: [tagInput.value.trim()] } : { action: verb.toLowerCase() }),

@@ -1,7 +1,7 @@
 // The course of a change: preview, confirmation, submission with one idempotency key, and outcome.
 //
 // A change is { verb, name, subjects, method, path, body, checkProgress }. `subjects` has the API paths
-// of what it changes. checkProgress() resolves to { severity, text, isFinal }.
+// of what it changes. With `isIncomplete`, it lacks an input. checkProgress() resolves to { severity, text, isFinal }.
 
 import { sendRequest } from './api.js';
 import { closeDialog, createNotification, reportError, showDialog } from './dialogs.js';
@@ -141,12 +141,17 @@ export function confirmChange(getChange, content, basis) {
   let previewCount = 0;
   let shownReceipt = {};
   const refreshPreview = () => previewChange(false);
+  const checkAgain = () => previewChange(true);
 
   // Resolves to whether the change can be confirmed.
   async function previewChange(isConfirmed) {
     const previewNumber = ++previewCount;
-    const { method = 'POST', path, body } = getChange();
+    const { method = 'POST', path, body, isIncomplete } = getChange();
     button.disabled = true;
+    if (isIncomplete) {
+      preview.replaceChildren();
+      return false;
+    }
     preview.replaceChildren(createBanner('inactive', 'Checking'));
     const [dryRun, basisCheck] = await Promise.allSettled([sendRequest(method, `${path}?dry_run=true`, body), isConfirmed ? basis?.checkUnchanged() : true]);
     if (previewNumber !== previewCount || !form.isConnected || !getElement('dialog').open) {
@@ -158,7 +163,7 @@ export function confirmChange(getChange, content, basis) {
     }
     const error = dryRun.reason ?? basisCheck.reason;
     if (error) {
-      preview.replaceChildren(createBanner('bad', error.message), createButton('Check again', refreshPreview));
+      preview.replaceChildren(createBanner('bad', error.message), createButton('Check again', checkAgain));
       return false;
     }
     const effects = listEffects(dryRun.value);
@@ -184,6 +189,8 @@ export function confirmChange(getChange, content, basis) {
   }, { className: 'primary' });
   showDialog(`${verb} ${name}`, [form, preview], button);
   form.querySelectorAll('input').forEach((input) => input.addEventListener('input', refreshPreview));
+  // Enter confirms only a change whose preview is shown.
+  form.addEventListener('keydown', (event) => event.key === 'Enter' && event.target.matches('input') && button.click());
   form.querySelectorAll('select').forEach((select) => select.addEventListener('change', refreshPreview));
   refreshPreview();
 }

@@ -29,6 +29,7 @@ export function formatResources({ memory_mib: memoryMib, vcpus }) {
 
 // Replaces the resource fields in a message of the API by quantities with units.
 export function formatMessage(message) {
-  return message.replace(/\bmemory_mib=(\d+)/g, (_, value) => formatMemory(Number(value)))
+  return message.replace(/\b(memory_mib|vcpus)=(\d+, and no usable host has more than) /g, '$1=$2 $1=')
+    .replace(/\bmemory_mib=(\d+)/g, (_, value) => formatMemory(Number(value)))
     .replace(/\bvcpus=(\d+)/g, (_, value) => formatQuantity(Number(value), 'vCPU'));
 }

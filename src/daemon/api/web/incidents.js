@@ -34,6 +34,7 @@ async function loadIncident(id) {
         host.early_fence_time_ms && createDetail(`short lease ended after ${formatDuration(host.early_fence_time_ms - host.fault_time_ms)}`)],
       [createDetail(host.reason), createDetail(host.watchdog_reason)],
     ])),
+    createText('muted', 'Downtime lasts from the fault until the VM runs again. Its boot follows, and ends when it is ready.'),
     createScrollingTable(['VM', 'From', 'Outcome', 'Downtime', 'Ready after', 'To'], vms.map((vm) =>
       [vm.vm, vm.host, [createBadge(vm.outcome), createDetail(vm.reason)], formatDuration(vm.downtime_ms), formatPhase(vm.ready_ms), vm.recovery_host])),
   ];

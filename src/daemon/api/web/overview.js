@@ -23,14 +23,14 @@ function createHeadroomStatistic(domain, { headroom, fences }) {
   if (!headroom || fences.length > 0) {
     return createStatistic(label, 'Unknown', 'inactive', fences.length > 0 ? 'while hosts are silent' : 'being computed');
   }
-  const [worst] = headroom[domain].shortfalls;
+  const [worst, ...others] = headroom[domain].shortfalls;
   if (!worst) {
     return createStatistic(label, 'Survivable', 'good', 'every HA VM would fit');
   }
   const cause = worst.blocking_rules.length > 0
     ? `${formatResources(worst)} queued; see rule ${worst.blocking_rules[0]}` : `lacks ${formatResources(worst)}`;
   return createStatistic(label, 'At risk', 'warning',
-    `${worst.name}: ${worst.loses_quorum ? 'no majority left' : cause}`);
+    `${worst.name}${others.length > 0 ? ` (or ${formatQuantity(others.length, 'other')})` : ''}: ${worst.loses_quorum ? 'no majority left' : cause}`);
 }
 
 function createStatistics(status) {

@@ -20,6 +20,7 @@ const tilesByHost = new Map();
 const summariesByRack = new Map();
 let layoutKey = '';
 
+const needsUndrain = (host) => host.draining || host.quarantined;
 const findFence = (host) => view.status.fences.find((fence) => fence.host === host.name);
 
 // Returns [severity, text].
@@ -56,9 +57,10 @@ async function loadRackDetails(name) {
   return [
     createElement('p', {}, describeRack(racks.find((rack) => rack.name === name))),
     createElement('div', { className: 'controls' },
+      createNavigationButton('Show VMs', () => filterVms({ host: `rack ${name}` })),
       createNavigationButton('Plan its loss', () => runPlan(name)),
       createChangeButton('Drain', `racks/${name}`, revision, () => confirmDrain('rack', name), hosts.some((host) => !host.draining)),
-      createChangeButton('Undrain', `racks/${name}`, revision, () => confirmUndrain('rack', name), hosts.some((host) => host.draining)),
+      createChangeButton('Undrain', `racks/${name}`, revision, () => confirmUndrain('rack', name), hosts.some(needsUndrain)),
       ...createFailoverButtons('rack', name, revision)),
   ];
 }
@@ -89,8 +91,8 @@ async function loadHostDetails(name) {
     createNavigationButton('Show VMs', () => filterVms({ host: name })),
     createNavigationButton('Plan its loss', () => runPlan(name)),
     createChangeButton('Label', `hosts/${name}`, revision, () => confirmLabels(name)),
-    createChangeButton(host.draining ? 'Undrain' : 'Drain', `hosts/${name}`, revision,
-      () => (host.draining ? confirmUndrain('host', name) : confirmDrain('host', name))),
+    !host.draining && createChangeButton('Drain', `hosts/${name}`, revision, () => confirmDrain('host', name)),
+    needsUndrain(host) && createChangeButton('Undrain', `hosts/${name}`, revision, () => confirmUndrain('host', name)),
     ...createFailoverButtons('host', name, revision))];
 }
 

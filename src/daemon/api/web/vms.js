@@ -12,7 +12,9 @@ import { createUnknownText, mayChangeVm, view } from './view.js';
 import { PRECONDITIONS_BY_VERB, confirmDisable, confirmEnable, confirmMove } from './vm-changes.js';
 
 const PAGE_SIZE = 20;
-const VM_STATES = ['running', 'starting', 'queued', 'waiting', 'stopping', 'stopped', 'migrating', 'error'];
+const HOST_FAILED = 'host failed';
+const RACK_PREFIX = 'rack ';
+const VM_STATES = ['running', 'starting', 'queued', 'waiting', 'stopping', 'stopped', 'migrating', 'error', HOST_FAILED];
 const confirmAsSelection = async (verb, name) => confirmBulkChange(verb, [(await readLocal(`vms/${name}`)).vm]);
 const CONFIRMATIONS_BY_VERB = {
   Enable: confirmEnable,
@@ -30,7 +32,7 @@ let shownPage = null;
 let requestCount = 0;
 let minRequestNumber = 0; // An earlier request has other filters or older data.
 
-const createStateBadge = (vm) => createBadge(vm.host_failed ? 'host failed' : vm.guest_state ?? vm.state);
+const createStateBadge = (vm) => createBadge(vm.host_failed ? HOST_FAILED : vm.guest_state ?? vm.state);
 
 // The state tells enough about a VM that does not run, or has no check.
 const createReadinessBadge = (vm) => ['running', 'migrating'].includes(vm.state) && (vm.has_ready_check || vm.readiness === 'booting' || vm.readiness === 'not_ready')
@@ -64,7 +66,7 @@ function createVmRow(vm, revision) {
     ],
     [vm.host, vm.target_host && ` → ${vm.target_host}`],
     vm.priority,
-    formatResources(vm),
+    [formatResources(vm), vm.restart_pending && createDetail('a changed definition awaits a restart')],
     vm.epoch,
     ['Enable', 'Disable', 'Restart', 'Relocate', 'Migrate'].map((verb) => createAction(verb, vm, revision)),
   ]);
@@ -80,7 +82,15 @@ export function renderVms(page, error) {
   getElement('vm-next').disabled = !page?.next_cursor;
 }
 
-const getFilters = () => Object.fromEntries(['search', 'tag', 'state', 'readiness', 'host'].map((name) => [name, getElement(`vm-${name}`).value.trim()]));
+function getFilters() {
+  const { state, host, ...filters } = Object.fromEntries(
+    ['search', 'tag', 'state', 'readiness', 'host'].map((name) => [name, getElement(`vm-${name}`).value.trim()]));
+  return {
+    ...filters,
+    ...(state === HOST_FAILED ? { host_failed: true } : { state }),
+    ...(host.startsWith(RACK_PREFIX) ? { rack: host.slice(RACK_PREFIX.length) } : { host }),
+  };
+}
 
 // The API lists VMs in the order of their creation, so the queue is sorted and paged here.
 async function readPage() {
@@ -118,7 +128,8 @@ function showPage(pageCursors) {
 // Clears the host filter if its host was removed.
 export function setVmHosts(hosts) {
   const select = getElement('vm-host');
-  const names = ['', ...hosts.filter((host) => !host.witness).map(({ name }) => name)];
+  const vmHosts = hosts.filter((host) => !host.witness);
+  const names = ['', ...new Set(vmHosts.map(({ rack }) => RACK_PREFIX + rack)), ...vmHosts.map(({ name }) => name)];
   if (names.join() !== [...select.options].map(({ value }) => value).join()) {
     const selectedName = select.value;
     select.replaceChildren(...names.map((name) => new Option(name || 'any host', name, false, name === selectedName)));
