@@ -116,4 +116,4 @@ def test_inventory_errors_name_their_cause(tmp_path):
             ("b.csv", "name,memory_mib,vcpus\ndb,64,1\n```\n", "Markdown code fence"),
             ("c.toml", "[[vms]]\nmemory_mib = 64\nvcpus = 1\n", "this VM has no name")]:
         (tmp_path / name).write_text(content)
-        assert expected_text in run_cli("vm", "validate", tmp_path / name, expected_status=1).stderr
+        assert expected_text in run_cli("vm", "validate", tmp_path / name, expected_status=2).stderr
