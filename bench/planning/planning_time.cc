@@ -4,6 +4,8 @@
 #include <chrono>
 #include <ctime>
 #include <functional>
+#include <map>
+#include <ranges>
 
 #include "base/check.h"
 #include "cluster_model/fleet.h"
@@ -118,11 +120,18 @@ void measure_planning_time_with_rules(const ExperimentOptions& options) {
       cluster.fence_rack("r1");
       measure_plan(table, make_label("plan the recovery"), cluster);
       cluster.run_planner();
-      cluster.run_agents();
+      std::map<HostId, int> start_counts{{HostId(), 0}};
+      for (const VmId id : state.list_vm_ids(VmState::kStarting)) {
+        ++start_counts[state.find_vm(id)->host];
+      }
+      table.measure_step(make_label("apply the reports"), [&] { cluster.run_agents(); });
       measure_plan(table, make_label("the next plan"), cluster);
       table.measure_step(make_label("headroom then"), [&] { compute_headroom(state); });
-      fmt::print("{}%: {} VMs are queued after one plan, and {} in the what-if\n", percent,
-                 state.count_vms(VmState::kQueued), prediction.queued_vm_count);
+      fmt::print(
+          "{}%: {} VMs are queued after one plan, and {} in the what-if; at most {} starts on a "
+          "host\n",
+          percent, state.count_vms(VmState::kQueued), prediction.queued_vm_count,
+          std::ranges::max(start_counts | std::views::values));
     }
   }
   table.print_rows();

@@ -77,7 +77,7 @@ std::optional<Defragmenter::Migrations> Defragmenter::find_migrations(
     const Resources& size, const HostPredicate& is_permitted, Budget& budget) {
   // The limit is also 0 while the feature version is.
   if (context_.state.get_settings().max_migrations_per_cluster() == 0 || budget.trial_count <= 0 ||
-      budget.resident_count <= 0) {
+      budget.resident_count <= 0 || context_.result.hints.skips_defragmentation) {
     return std::nullopt;
   }
   const std::vector<ProblemHost> destinations = list_destinations();
@@ -153,7 +153,7 @@ HostIndex Defragmenter::migrate_own_group(const Demand& demand) {
   const ClusterState& state = context_.state;
   const std::optional<Demand> members = find_movable_members(context_, *demand.vm);
   if (!members || state.get_settings().max_migrations_per_cluster() == 0 ||
-      ledger_.taken_vms.contains(members->vm->id)) {
+      ledger_.taken_vms.contains(members->vm->id) || context_.result.hints.skips_defragmentation) {
     return kNoHost;
   }
   const std::vector<VmId> ids = list_vms_moving_with(state, *demand.vm);

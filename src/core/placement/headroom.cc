@@ -54,8 +54,7 @@ class LossEvaluator {
         health_(context.health),
         builder_(context, Occupancy::kFinal),
         final_vms_(state_.get_next_host_id().get_value()),
-        hosts_(collect_usable_hosts(context)),
-        bound_vms_(index_bound_queued_vms(state_)) {
+        hosts_(collect_usable_hosts(context)) {
     for (const Vm& vm : state_.get_vms()) {
       if (vm.get_final_host().is_set()) {
         final_vms_[vm.get_final_host().get_value()].push_back(&vm);
@@ -187,7 +186,10 @@ class LossEvaluator {
     }
   }
 
-  std::vector<Demand> collect_bound_demands(const std::set<HostId>& failed_hosts) const {
+  std::vector<Demand> collect_bound_demands(const std::set<HostId>& failed_hosts) {
+    if (bound_vms_.empty()) {
+      bound_vms_ = index_bound_queued_vms(state_);
+    }
     std::set<VmId> ids;
     for (const HostId host : failed_hosts) {
       ids.insert(bound_vms_[host.get_value()].begin(), bound_vms_[host.get_value()].end());
@@ -204,7 +206,7 @@ class LossEvaluator {
   // A VM that could start on no host goes to `shortfall` instead.
   std::vector<Demand> collect_demands(const std::set<HostId>& failed_hosts,
                                       PlacementAssumptions& assumptions,
-                                      HeadroomShortfall& shortfall) const {
+                                      HeadroomShortfall& shortfall) {
     std::vector<Demand> demands = collect_bound_demands(failed_hosts);
     for (const HostId host : failed_hosts) {
       for (const Vm* vm : final_vms_[host.get_value()]) {
@@ -228,7 +230,7 @@ class LossEvaluator {
   ProblemBuilder builder_;
   std::vector<std::vector<const Vm*>> final_vms_;  // By host id.
   std::vector<ProblemHost> hosts_;
-  std::vector<std::vector<VmId>> bound_vms_;  // By host id.
+  std::vector<std::vector<VmId>> bound_vms_;  // By host id. Computed on first use.
 };
 
 using Racks = std::map<std::string, std::set<HostId>>;

@@ -64,6 +64,7 @@ struct PlanHints {
   // auto_rebalance has no other move left.
   cluster_pb::MigrateVm admitted_move;
   std::set<std::string> refused_vm_names;
+  bool skips_defragmentation = false;  // Only for a prediction.
 };
 
 struct Plan {

@@ -3,6 +3,7 @@
 // A placement problem. ProblemBuilder derives it from the state, and solve_problem() solves it.
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <limits>
 #include <vector>
@@ -33,7 +34,7 @@ struct Separation {
 // What needs one host: a VM, or the members of an affinity group.
 struct Group {
   HostPenalties penalties;
-  std::vector<std::uint32_t> separation_indexes;
+  boost::container::small_vector<std::uint32_t, 4> separation_indexes;
   HostIndex home = kNoHost;  // An initial or last host. It outranks every penalty but kForbidden.
 };
 

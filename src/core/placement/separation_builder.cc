@@ -10,7 +10,7 @@ void SeparationBuilder::add_separations(Problem& problem) {
   const RuleSet& rule_set = state_.get_rule_set();
   std::unordered_map<std::uint32_t, std::uint32_t> separation_indexes;  // By rule index.
   for (const Demand& demand : problem.demands) {
-    std::vector<std::uint32_t>& indexes = problem.groups[demand.group_index].separation_indexes;
+    auto& indexes = problem.groups[demand.group_index].separation_indexes;
     if (!rule_set.has_rules(demand.vm->id) || !indexes.empty()) {
       continue;
     }

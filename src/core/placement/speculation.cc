@@ -10,6 +10,8 @@ namespace {
 constexpr int kMaxRoundCount = 48;
 // Later rounds ignore the migration limits, which bounds the cost of a long drain.
 constexpr int kExactRoundCount = 16;
+// A round costs about 100 us for each queued VM, and its migrations make room for only a few.
+constexpr std::size_t kMaxDefragmentedQueueLength = 1000;
 
 // Completes one step of each stop and move. Returns false if none is in progress. Only a
 // rebalancing, a restart and the migration limits wait for a launch.
@@ -98,6 +100,8 @@ void settle_placements(ClusterState& state, const HostHealth& health) {
       .next_rebalance_ms = INT64_MAX, .leader = health.leader, .ignores_start_waits = true};
   for (int round = 0; round < kMaxRoundCount; ++round) {
     hints.ignores_migration_limits = round >= kExactRoundCount;
+    hints.skips_defragmentation =
+        round > 0 && state.count_vms(VmState::kQueued) > kMaxDefragmentedQueueLength;
     cluster_pb::Entry entry;
     entry.set_cluster_time_ms(now_ms);
     Plan plan = compute_plan(state, health, now_ms, hints);

@@ -9,8 +9,10 @@ namespace qfence {
 namespace {
 
 constexpr std::int64_t kBalancingStepsPerGroup = 500;
-// About 100 ms. With spread rules, most steps find no move.
-constexpr std::int64_t kMaxBalancingSteps = 3'000'000;
+// About 30 ms. With spread rules, most steps find no move.
+constexpr std::int64_t kMaxBalancingSteps = 1'000'000;
+// Among 1,500 hosts, one that cannot be relieved would otherwise use half of all steps.
+constexpr std::int64_t kMaxStepsPerAttempt = 25'000;
 // Relieving a host with so few starts is not worth the capacity that is reserved for large VMs.
 constexpr std::uint32_t kNegligibleStartCount = 2;
 // Shorter launches differ mostly by noise, and a smaller delay is not worth an uneven load.
@@ -63,9 +65,11 @@ class StartBalancer {
       return false;
     }
     const double source_density = get_density(source);
+    const std::int64_t final_budget = std::max<std::int64_t>(0, step_budget_ - kMaxStepsPerAttempt);
     const auto entry = std::ranges::find_if(hosts_by_density_, [&](const auto& candidate) {
       const HostIndex destination = candidate.second;
-      if (--step_budget_ <= 0 || get_density(destination, 1) >= source_density) {
+      if (step_budget_ <= final_budget || --step_budget_ <= 0 ||
+          get_density(destination, 1) >= source_density) {
         return false;
       }
       if (!is_exchange) {

@@ -271,11 +271,28 @@ void IncidentLog::record_progress(const Vm& vm, std::int64_t now_ms) {
   }
 }
 
+// A VM has recovered from a later failure only if another of its instances has ended. So the loss
+// of many hosts needs no search in each of their failures.
+std::pair<std::size_t, std::size_t> IncidentLog::find_unready_failures(
+    const Vm& vm, const ClusterState& state) const {
+  if (failures_->empty() || vm.unready_failure_id < failures_->front()->id()) {
+    return {0, failures_->size()};
+  }
+  const std::size_t index = vm.unready_failure_id - failures_->front()->id();
+  const Host* host = state.find_host(vm.previous_host);
+  const bool is_only_failure = index < failures_->size() && host != nullptr &&
+                               (*failures_)[index]->host() == host->get_name() &&
+                               !(*failures_)[index]->is_host_removed() &&
+                               Incarnation((*failures_)[index]->incarnation()) == host->incarnation;
+  return {index, is_only_failure ? index + 1 : failures_->size()};
+}
+
 void IncidentLog::record_service(Vm& vm, const ClusterState& state) {
   const AffectedVm::Service service = classify_service(vm);
-  for (std::size_t index = 0; index < failures_->size(); ++index) {
+  const auto [begin_index, end_index] = find_unready_failures(vm, state);
+  for (std::size_t index = begin_index; index < end_index; ++index) {
     const HostFailure& current = *(*failures_)[index];
-    const int row_index = current.id() >= vm.unready_failure_id ? find_row(current, vm.id) : -1;
+    const int row_index = find_row(current, vm.id);
     if (row_index < 0 || !is_service_pending(current.vms(row_index).service()) ||
         current.vms(row_index).service() == service) {
       continue;

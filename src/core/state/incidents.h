@@ -76,6 +76,9 @@ class IncidentLog {
   std::vector<Incident> list_incidents() const;  // Oldest first.
 
  private:
+  // The range of indexes outside which no failure awaits the readiness of `vm`.
+  std::pair<std::size_t, std::size_t> find_unready_failures(const Vm& vm,
+                                                            const ClusterState& state) const;
   // The index of failure `id` in failures_, and that of `vm` in it if the VM is still DOWN there.
   std::optional<std::pair<std::size_t, int>> find_down_row(std::uint64_t id, VmId vm) const;
   bool continues_latest_incident(const cluster_pb::HostFailure& failure,

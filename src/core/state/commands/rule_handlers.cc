@@ -93,8 +93,10 @@ void reconcile_placements(Transaction& transaction, std::vector<VmId> ids) {
 
 void reconcile_all_placements(Transaction& transaction) {
   VmIdSet ids = transaction.get_data().misplaced_vm_ids;
-  for (const auto& [id, rule_indexes] : transaction.get_state().get_rule_set().rule_indexes) {
-    ids.set_membership(id, true);
+  for (const ResolvedRule& rule : transaction.get_state().get_rule_set().rules) {
+    for (const VmId id : rule.vms) {
+      ids.set_membership(id, true);
+    }
   }
   reconcile_placements(transaction, ids.list_ids());
 }

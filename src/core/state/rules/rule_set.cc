@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <set>
 #include <string_view>
@@ -73,12 +74,31 @@ Status add_tagged_vms(const VmsByTag& vms_by_tag, const Rule& rule, bool is_afte
   return {};
 }
 
+// A counting sort, which leaves each VM's indexes ascending.
+void index_rules_by_vm(RuleSet& rule_set) {
+  std::vector<std::uint32_t>& offsets = rule_set.rule_index_offsets;
+  for (const ResolvedRule& rule : rule_set.rules) {
+    for (const VmId vm : rule.vms) {
+      offsets.resize(std::max<std::size_t>(offsets.size(), vm.get_value() + 2));
+      ++offsets[vm.get_value()];
+    }
+  }
+  std::inclusive_scan(offsets.begin(), offsets.end(), offsets.begin());
+  rule_set.rule_indexes.resize(offsets.empty() ? 0 : offsets.back());
+  for (std::size_t index = rule_set.rules.size(); index-- > 0;) {
+    for (const VmId vm : rule_set.rules[index].vms) {
+      rule_set.rule_indexes[--offsets[vm.get_value()]] = index;
+    }
+  }
+}
+
 // Adds the connected component of `first`, by breadth-first search.
 void add_affinity_group(RuleSet& rule_set, VmId first) {
   const auto group_index = static_cast<std::uint32_t>(rule_set.affinity_groups.size());
   std::vector<VmId> group = {first};
   rule_set.affinity_group_indexes.emplace(first, group_index);
   for (std::size_t index = 0; index < group.size(); ++index) {
+    rule_set.affinity_vms.set_membership(group[index], true);
     for (const std::uint32_t rule_index : rule_set.get_rule_indexes(group[index])) {
       const ResolvedRule& rule = rule_set.rules[rule_index];
       if (rule.definition.kind() == Rule::AFFINITY) {
@@ -182,15 +202,9 @@ const ResolvedRule* RuleSet::find_rule(const std::string& name) const {
   return matches.empty() ? nullptr : &matches.front();
 }
 
-std::span<const std::uint32_t> RuleSet::get_rule_indexes(VmId vm) const {
-  const auto entry = rule_indexes.find(vm);
-  return entry != rule_indexes.end() ? entry->second : std::span<const std::uint32_t>();
-}
-
 std::span<const VmId> RuleSet::get_affinity_group(VmId vm) const {
-  const auto entry = affinity_group_indexes.find(vm);
-  return entry != affinity_group_indexes.end() ? affinity_groups[entry->second]
-                                               : std::span<const VmId>();
+  return affinity_vms.contains(vm) ? affinity_groups[affinity_group_indexes.at(vm)]
+                                   : std::span<const VmId>();
 }
 
 VmId RuleSet::get_group_representative(VmId vm) const {
@@ -248,11 +262,9 @@ Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
     QFENCE_RETURN_IF_ERROR(after);
     QFENCE_RETURN_IF_ERROR(add_tagged_vms(vms_by_tag, rule, false, *vms));
     QFENCE_RETURN_IF_ERROR(add_tagged_vms(vms_by_tag, rule, true, *after));
-    for (const VmId vm : *vms) {
-      rule_set.rule_indexes[vm].push_back(rule_set.rules.size());
-    }
     rule_set.rules.push_back({std::move(rule), std::move(*vms), std::move(*after)});
   }
+  index_rules_by_vm(rule_set);
   const auto order = sort_topologically(rule_set);
   QFENCE_RETURN_IF_ERROR(order);
   for (const std::size_t index : *order) {

@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "core/state/containers/vm_id_set.h"
 #include "core/state/records.pb.h"
 #include "core/state/vm.h"
 
@@ -23,17 +24,26 @@ struct ResolvedRule {
 
 struct RuleSet {
   std::vector<ResolvedRule> rules;  // Ordered by name.
-  // For each VM, the indexes of the rules that list it in `vms`.
-  std::unordered_map<VmId, std::vector<std::uint32_t>> rule_indexes;
+  // The indexes of the rules that list a VM in `vms` lie in rule_indexes, between the elements of
+  // rule_index_offsets at its id and at the next one.
+  std::vector<std::uint32_t> rule_indexes;
+  std::vector<std::uint32_t> rule_index_offsets;
   // The connected components of the AFFINITY rules.
   std::vector<std::vector<VmId>> affinity_groups;
   std::unordered_map<VmId, std::uint32_t> affinity_group_indexes;
+  VmIdSet affinity_vms;  // The keys of that map, whose lookups mostly fail.
   // For each VM that others start after: the highest priority among it and its dependents.
   std::unordered_map<VmId, std::uint32_t> inherited_priorities;
   std::set<std::string> tags;  // All that a rule names.
 
   const ResolvedRule* find_rule(const std::string& name) const;
-  std::span<const std::uint32_t> get_rule_indexes(VmId vm) const;
+  std::span<const std::uint32_t> get_rule_indexes(VmId vm) const {
+    if (vm.get_value() + 1 >= rule_index_offsets.size()) {
+      return {};
+    }
+    return {rule_indexes.begin() + rule_index_offsets[vm.get_value()],
+            rule_indexes.begin() + rule_index_offsets[vm.get_value() + 1]};
+  }
   bool has_rules(VmId vm) const { return !get_rule_indexes(vm).empty(); }
   // Includes `vm` itself; empty if it has no AFFINITY rule.
   std::span<const VmId> get_affinity_group(VmId vm) const;
