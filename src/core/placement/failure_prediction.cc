@@ -10,12 +10,11 @@
 namespace qfence {
 namespace {
 
-PredictedPlacement predict_placement(const ClusterState& outcome, const HostHealth& health,
-                                     const Vm& vm, HostId source) {
+PredictedPlacement predict_placement(VmExplainer& explainer, const Vm& vm, HostId source) {
   PredictedPlacement placement{vm.id, source, vm.get_final_host()};
   if (!placement.destination.is_set()) {
     placement.state = vm.is_active() ? VmState::kQueued : VmState::kStopped;
-    placement.reason = explain_vm_state(outcome, health, vm);
+    placement.reason = explainer.explain_state(vm);
   }
   return placement;
 }
@@ -34,6 +33,7 @@ Result<FailurePrediction> predict_failure(const ClusterState& state, const HostH
 
   FailurePrediction prediction{.failed_hosts = {failed_hosts->begin(), failed_hosts->end()},
                                .has_quorum = has_quorum_without(state, health, *failed_hosts)};
+  VmExplainer explainer(outcome, health);
   for (const Vm& vm : outcome.get_vms()) {
     const Vm& current = *state.find_vm(vm.id);
     const bool is_preempted = vm.cause == VmCause::kPreempted && vm.version != current.version;
@@ -41,8 +41,7 @@ Result<FailurePrediction> predict_failure(const ClusterState& state, const HostH
                                   failed_hosts->contains(current.target_host))) {
       continue;
     }
-    prediction.placements.push_back(
-        predict_placement(outcome, health, vm, current.get_assigned_host()));
+    prediction.placements.push_back(predict_placement(explainer, vm, current.get_assigned_host()));
     if (prediction.placements.back().state == VmState::kQueued) {
       ++prediction.queued_vm_count;
       prediction.missing += vm.get_size();

@@ -73,35 +73,6 @@ std::string describe_other_blocker(const PlanContext& context, const Vm& vm) {
                                           fmt::join(rule_names, " or "));
 }
 
-std::string explain_queued(const PlanContext& context, const Vm& vm) {
-  const ClusterState& state = context.state;
-  if (ClusterRestart(context).get_wait_end_ms(vm)) {
-    return context.now_ms < state.get_data().restore_wait_end_ms
-               ? "the leases from before the restore have yet to expire"
-               : fmt::format(
-                     "the cluster has restarted, and its hosts get up to {} ms to join again",
-                     get_rejoin_wait_ms(state));
-  }
-  if (PlanContext scratch = context; awaits_restart_round(scratch, vm)) {
-    return "it is placed once the other VMs of its restart have stopped, or have made room";
-  }
-  if (const auto reason =
-          explain_missing_destination(state, {&vm.id, 1}, RuleFilter(state, vm),
-                                      [&](const Host& host) { return context.is_usable(host); })) {
-    const auto migration_count = std::ranges::count_if(
-        state.list_vm_ids(VmState::kMigrating),
-        [&](VmId id) { return state.find_vm(id)->cause == VmCause::kDefragmented; });
-    return migration_count == 0
-               ? *reason + describe_other_blocker(context, vm) +
-                     describe_drained_destination(context, vm)
-               : fmt::format("{}; {} live migrations are making room", *reason, migration_count);
-  }
-  return describe_dependency(context, vm)
-      .value_or(context.is_any_fence_expected()
-                    ? "the free capacity is kept for the VMs of hosts that are about to be fenced"
-                    : "it fits, and is placed once the VMs ahead of it are");
-}
-
 std::string explain_waiting(const PlanContext& context, const Vm& vm) {
   const Host& host = *context.state.find_host(vm.target_host);
   if (!context.is_usable(host)) {
@@ -292,11 +263,48 @@ std::optional<std::string> explain_blocked_return(const ClusterState& state,
   return explain_move(context, vm, [&](const Host& host) { return &host == home; });
 }
 
-std::string explain_vm_state(const ClusterState& state, const HostHealth& health, const Vm& vm) {
-  const PlanContext context{state, health, health.get_time_ms(state)};
+std::string VmExplainer::explain_queued(const Vm& vm) {
+  const PlanContext& context = context_;
+  const ClusterState& state = context.state;
+  if (!restart_) {
+    restart_.emplace(context);
+    is_usable_.resize(state.get_next_host_id().get_value());
+    for (const Host& host : state.get_hosts()) {
+      is_usable_[host.id.get_value()] = context.is_usable(host);
+    }
+  }
+  if (restart_->get_wait_end_ms(vm)) {
+    return context.now_ms < state.get_data().restore_wait_end_ms
+               ? "the leases from before the restore have yet to expire"
+               : fmt::format(
+                     "the cluster has restarted, and its hosts get up to {} ms to join again",
+                     get_rejoin_wait_ms(state));
+  }
+  if (PlanContext scratch = context; awaits_restart_round(scratch, vm)) {
+    return "it is placed once the other VMs of its restart have stopped, or have made room";
+  }
+  if (const auto reason = explain_missing_destination(
+          state, {&vm.id, 1}, RuleFilter(state, vm),
+          [&](const Host& host) { return is_usable_[host.id.get_value()]; })) {
+    const auto migration_count = std::ranges::count_if(
+        state.list_vm_ids(VmState::kMigrating),
+        [&](VmId id) { return state.find_vm(id)->cause == VmCause::kDefragmented; });
+    return migration_count == 0
+               ? *reason + describe_other_blocker(context, vm) +
+                     describe_drained_destination(context, vm)
+               : fmt::format("{}; {} live migrations are making room", *reason, migration_count);
+  }
+  return describe_dependency(context, vm)
+      .value_or(context.is_any_fence_expected()
+                    ? "the free capacity is kept for the VMs of hosts that are about to be fenced"
+                    : "it fits, and is placed once the VMs ahead of it are");
+}
+
+std::string VmExplainer::explain_state(const Vm& vm) {
+  const PlanContext& context = context_;
   switch (vm.state) {
     case VmState::kQueued:
-      return explain_queued(context, vm);
+      return explain_queued(vm);
     case VmState::kWaiting:
       return explain_waiting(context, vm);
     case VmState::kStopped:

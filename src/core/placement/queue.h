@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "core/placement/planner.h"
+#include "core/placement/cluster_restart.h"
 
 namespace qfence {
 
@@ -35,7 +35,28 @@ class BlockedMoves {
 // Why `vm` cannot return to Vm::drained_from; empty if it can, or need not.
 std::optional<std::string> explain_blocked_return(const ClusterState& state,
                                                   const HostHealth& health, const Vm& vm);
-// Why `vm` is in its state; never empty. O(hosts) for a VM that needs a host, otherwise O(1).
-std::string explain_vm_state(const ClusterState& state, const HostHealth& health, const Vm& vm);
+
+// Evaluates the hosts once for all queued VMs. It refers to its arguments.
+class VmExplainer {
+ public:
+  VmExplainer(const ClusterState& state, const HostHealth& health)
+      : context_{state, health, health.get_time_ms(state)} {}
+  VmExplainer(const VmExplainer&) = delete;
+
+  // Why `vm` is in its state; never empty. O(hosts) for a VM that needs a host, otherwise O(1).
+  std::string explain_state(const Vm& vm);
+
+ private:
+  std::string explain_queued(const Vm& vm);
+
+  PlanContext context_;
+  std::optional<ClusterRestart> restart_;  // Computed on first use, with the next field.
+  std::vector<bool> is_usable_;            // By host id.
+};
+
+inline std::string explain_vm_state(const ClusterState& state, const HostHealth& health,
+                                    const Vm& vm) {
+  return VmExplainer(state, health).explain_state(vm);
+}
 
 }  // namespace qfence

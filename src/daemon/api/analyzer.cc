@@ -1,5 +1,7 @@
 #include "daemon/api/analyzer.h"
 
+#include "core/state/guests/guest_status.h"
+
 namespace qfence {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr Duration kMaxChargedCpuTime = 500ms;
 constexpr Duration kRecoveryYieldTime = 1500ms;
 constexpr Duration kMaxRecoveryLaunchTime = 30s;
 constexpr int kForecastPauseFactor = 30;  // The pause after a forecast, in multiples of its cost.
+// A scan for problems takes up to 10 us of the API thread for each VM.
+constexpr std::size_t kMaxAlwaysScannedVmCount = 10'000;
+constexpr Duration kProblemScanIntervalPerVm = 100us;
 
 }  // namespace
 
@@ -90,6 +95,26 @@ void Analyzer::refresh_headroom(const StatePointer& state, const HostHealth& hea
       }
     };
   });
+}
+
+std::vector<const Vm*> Analyzer::list_vms_with_problem(const ClusterState& state) {
+  const MonotonicTime now = scheduler_.get_time();
+  std::vector<const Vm*> vms;
+  if (state.get_vms().size() <= kMaxAlwaysScannedVmCount ||
+      (problem_revision_ != state.get_revision() && now >= next_problem_scan_time_)) {
+    vms = qfence::list_vms_with_problem(state);
+    problem_vms_.resize(vms.size());
+    std::ranges::transform(vms, problem_vms_.begin(), &Vm::id);
+    problem_revision_ = state.get_revision();
+    next_problem_scan_time_ = now + std::ssize(state.get_vms()) * kProblemScanIntervalPerVm;
+    return vms;
+  }
+  for (const VmId id : problem_vms_) {
+    if (const Vm* vm = state.find_vm(id); vm != nullptr && !describe_problem(state, *vm).empty()) {
+      vms.push_back(vm);
+    }
+  }
+  return vms;
 }
 
 void Analyzer::refresh_forecast(const StatePointer& state, Task done) {

@@ -54,6 +54,10 @@ class Analyzer {
   // that it delays few refreshes of the headroom. Calls `done` once no refresh is in progress.
   void refresh_forecast(const StatePointer& state, Task done);
 
+  // Each listed VM has a problem in `state`. In a large cluster, a new one may be missing for
+  // seconds.
+  std::vector<const Vm*> list_vms_with_problem(const ClusterState& state);
+
  private:
   bool is_refresh_due(const ClusterState& state);
 
@@ -70,6 +74,9 @@ class Analyzer {
   std::optional<FleetForecast> forecast_;
   MonotonicTime next_forecast_time_;
   std::vector<Task> forecast_waiters_;  // Like refresh_waiters_.
+  std::vector<VmId> problem_vms_;
+  LogIndex problem_revision_;
+  MonotonicTime next_problem_scan_time_;
 };
 
 }  // namespace qfence

@@ -200,14 +200,15 @@ std::optional<std::string> describe_cold_start(const ClusterView& view) {
 }
 
 std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSummary& summary,
-                                       const Headroom* headroom) {
+                                       const Headroom* headroom,
+                                       const std::vector<const Vm*>& problem_vms) {
   std::vector<std::string> warnings;
   add_fencing_warnings(view, summary, warnings);
   std::ranges::move(list_log_warnings(view), std::back_inserter(warnings));
-  if (const std::vector<const Vm*> vms = list_vms_with_problem(view.get_state()); !vms.empty()) {
-    warnings.push_back(fmt::format("VMs that cannot be recovered safely: {}; VM {}: {}", vms.size(),
-                                   vms.front()->get_name(),
-                                   describe_problem(view.get_state(), *vms.front())));
+  if (!problem_vms.empty()) {
+    warnings.push_back(fmt::format("VMs that cannot be recovered safely: {}; VM {}: {}",
+                                   problem_vms.size(), problem_vms.front()->get_name(),
+                                   describe_problem(view.get_state(), *problem_vms.front())));
   }
   if (std::optional<std::string> warning = describe_boot_limit(view.get_state())) {
     warnings.push_back(std::move(*warning));

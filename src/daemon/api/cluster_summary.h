@@ -42,6 +42,7 @@ std::optional<std::string> describe_cold_start(const ClusterView& view);
 // One sentence for each condition that needs an operator's attention, most urgent first.
 // `headroom` may be null.
 std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSummary& summary,
-                                       const Headroom* headroom);
+                                       const Headroom* headroom,
+                                       const std::vector<const Vm*>& problem_vms);
 
 }  // namespace qfence

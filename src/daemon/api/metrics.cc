@@ -216,7 +216,8 @@ std::string describe_down_cause(const Vm& vm) {
   return fmt::format("{}{}", describe_cause(vm.cause), vm.spec->ha() ? "" : ", and ha=false");
 }
 
-void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
+void add_recovery_metrics(const ClusterView& view, std::size_t problem_vm_count,
+                          MetricSet& metrics) {
   const RecoverySummary recovery = summarize_recovery(view);
   const auto& failures = view.get_state().get_data().incidents.get_failures();
   const cluster_pb::HostFailure& last =
@@ -229,7 +230,7 @@ void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
                      recovery.down_vms.size());
   metrics.add_sample("vms_with_problem",
                      "VMs whose definition or running domain cannot be recovered safely.",
-                     list_vms_with_problem(view.get_state()).size());
+                     problem_vm_count);
   metrics.add_sample(
       "guests_not_executing",
       "Running VMs whose guest is paused, suspended, panicked or blocked by an I/O error.",
@@ -315,7 +316,7 @@ void add_forecast_metrics(const FleetForecast& forecast, MetricSet& metrics) {
 }  // namespace
 
 std::string render_metrics(const ClusterView& view, const HeadroomPointer& headroom,
-                           const FleetForecast* forecast,
+                           const FleetForecast* forecast, std::size_t problem_vm_count,
                            const std::map<int, std::uint64_t>& response_counts) {
   MetricSet metrics;
   if (const Host* self = view.get_state().find_host(view.get_local().self)) {
@@ -325,7 +326,7 @@ std::string render_metrics(const ClusterView& view, const HeadroomPointer& headr
   add_fleet_metrics(view, metrics);
   add_failover_metrics(view.get_state(), metrics);
   add_vm_metrics(view, metrics);
-  add_recovery_metrics(view, metrics);
+  add_recovery_metrics(view, problem_vm_count, metrics);
   add_readiness_metrics(view, metrics);
   add_incident_metrics(view.get_state(), metrics);
   add_datastore_metrics(view.get_state(), metrics);

@@ -28,10 +28,11 @@ void wait_for_analyses(ApiContext& context, const Task& done) {
 void get_status(ApiContext& context, const RouteCallPointer& call) {
   const auto respond = [&context, call](bool is_linearizable) {
     wait_for_analyses(context, [&context, call, is_linearizable] {
+      const ClusterView view = context.make_view(!is_linearizable);
       call->respond(render_status(
-          context.make_view(!is_linearizable),
-          context.analyzer.has_valid_headroom() ? context.analyzer.get_headroom() : nullptr,
-          context.analyzer.get_forecast()));
+          view, context.analyzer.has_valid_headroom() ? context.analyzer.get_headroom() : nullptr,
+          context.analyzer.get_forecast(),
+          context.analyzer.list_vms_with_problem(view.get_state())));
     });
   };
   if (find_flag(call->query, "stale").value_or(false)) {
@@ -43,10 +44,13 @@ void get_status(ApiContext& context, const RouteCallPointer& call) {
 
 void get_metrics(ApiContext& context, const RouteCallPointer& call) {
   wait_for_analyses(context, [&context, call] {
+    const ClusterView view = context.make_view(true);
     call->respond(HttpResponse{
         .content_type = "text/plain; version=0.0.4; charset=utf-8",
-        .body = render_metrics(context.make_view(true), context.analyzer.get_headroom(),
-                               context.analyzer.get_forecast(), context.response_counts)});
+        .body =
+            render_metrics(view, context.analyzer.get_headroom(), context.analyzer.get_forecast(),
+                           context.analyzer.list_vms_with_problem(view.get_state()).size(),
+                           context.response_counts)});
   });
 }
 

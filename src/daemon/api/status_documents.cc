@@ -135,24 +135,17 @@ Json encode_headroom(const CachedHeadroom& cached) {
           {"rack", encode_domain(cached.headroom.rack_shortfalls)}};
 }
 
-Json encode_problem_vms(const ClusterState& state) {
-  Json names = Json::array();
-  for (const Vm* vm : list_vms_with_problem(state)) {
-    names.push_back(vm->get_name());
-  }
-  return names;
-}
-
 }  // namespace
 
 HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom,
-                           const FleetForecast* forecast) {
+                           const FleetForecast* forecast,
+                           const std::vector<const Vm*>& problem_vms) {
   const ClusterState& state = view.get_state();
   const ClusterSummary summary = summarize_cluster(view);
   const RecoverySummary recovery = summarize_recovery(view);
   const FailoverSummary failover = summarize_failover(state);
   std::vector<std::string> warnings =
-      list_warnings(view, summary, headroom ? &headroom->headroom : nullptr);
+      list_warnings(view, summary, headroom ? &headroom->headroom : nullptr, problem_vms);
   std::ranges::move(list_failover_warnings(failover), std::back_inserter(warnings));
   if (forecast != nullptr) {
     std::ranges::move(list_forecast_warnings(*forecast), std::back_inserter(warnings));
@@ -197,7 +190,7 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
        {"queue", encode_queue_preview(view)},
        {"headroom", headroom ? encode_headroom(*headroom) : Json()},
        {"forecast", forecast != nullptr ? encode_fleet_forecast(*forecast) : Json()},
-       {"problem_vms", encode_problem_vms(view.get_state())},
+       {"problem_vms", encode_array(problem_vms, [](const Vm* vm) { return vm->get_name(); })},
        {"warnings", warnings}});
 }
 

@@ -10,7 +10,8 @@ namespace qfence {
 
 // `headroom` and `forecast` may be null.
 HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom,
-                           const FleetForecast* forecast);
+                           const FleetForecast* forecast,
+                           const std::vector<const Vm*>& problem_vms);
 HttpResponse render_recovery(const ClusterView& view);
 HttpResponse render_prediction(const ClusterView& view, const FailurePrediction& prediction);
 

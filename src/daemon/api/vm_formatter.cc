@@ -72,7 +72,8 @@ std::size_t count_guests_not_executing(const ClusterView& view) {
   return count;
 }
 
-std::string explain_vm(const ClusterView& view, const Vm& vm) {
+std::string VmFormatter::explain_vm(const Vm& vm) {
+  const ClusterView& view = view_;
   if (const std::optional<InferredGuestState> inferred = infer_guest_state(view, vm)) {
     return std::string(inferred->reason);
   }
@@ -90,7 +91,7 @@ std::string explain_vm(const ClusterView& view, const Vm& vm) {
   if (is_unready(view, vm)) {
     return "it is not ready: " + explain_unreadiness(vm);
   }
-  std::string reason = explain_vm_state(view.get_state(), view.get_health(), vm);
+  std::string reason = explainer_.explain_state(vm);
   if (const FenceGap gap = find_vm_gap(view.get_state(), vm);
       gap != FenceGap::kNone && view.is_on_failed_host(vm)) {
     reason += fmt::format("; the short lease does not release it while {}",
@@ -120,7 +121,7 @@ std::string VmFormatter::format_vm(const Vm& vm) {
       vm.get_name(), vm.is_enabled, get_state_name(vm.get_reported_state()),
       has_host ? quote_name(host->get_name()) : "null",
       has_host ? quote_name(host->spec->rack()) : "null", vm.epoch, has_host_failed,
-      is_settled ? "null" : quote_json_string(explain_vm(view_, vm)), vm.spec->memory_mib(),
+      is_settled ? "null" : quote_json_string(explain_vm(vm)), vm.spec->memory_mib(),
       vm.spec->vcpus(), vm.spec->priority(), vm.spec->ha(), get_readiness_name(readiness));
   if (!vm.spec->ready_check().empty()) {
     text += R"(,"has_ready_check":true)";

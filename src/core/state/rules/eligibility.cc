@@ -170,7 +170,7 @@ std::string describe_missing_offer(const ClusterState& state, const Vm& vm) {
   }
   std::string description;
   for (const Host& host : state.get_hosts()) {
-    if (host.id == vm.host) {
+    if (host.id == vm.host || !host.accepts_vms()) {
       continue;
     }
     const std::optional<Ineligibility> reason = find_ineligibility(state, requirements, host);
