@@ -138,7 +138,9 @@ class HttpClient:
             while not (connection := self._take_idle_connection(address)):
                 delay_s = self._next_handshake_s - time.monotonic()
                 if delay_s <= 0 or not pool.busy_count:
-                    self._next_handshake_s = time.monotonic() + HANDSHAKE_INTERVAL_S
+                    # Otherwise each request to a dead host would delay the pools of the others.
+                    if pool.busy_count:
+                        self._next_handshake_s = time.monotonic() + HANDSHAKE_INTERVAL_S
                     exchange.dispatch_ns = time.monotonic_ns()
                     return await self._connect(address)
                 pool.release_event.clear()

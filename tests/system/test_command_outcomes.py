@@ -83,6 +83,13 @@ def run_with_replies(tmp_path, arguments, host_count=1, **replies):
         return run_program("qfence", *arguments, "--config", directory / "client.toml")
 
 
+def test_request_leaves_a_silent_host_also_after_a_refusal(tmp_path):
+    refusal = {"error": {"code": "no_quorum", "outcome": "refused", "message": "no quorum"}}
+    result = run_with_replies(tmp_path, ["vm", "disable", "db", "--timeout-s", "20"], host_count=3,
+                              GET=[make_vm("db", "running")], POST=[refusal, SILENCE, STORED])
+    assert result.returncode == 0, result.stderr
+
+
 def test_request_moves_to_another_host_when_its_host_falls_silent(tmp_path):
     result = run_with_replies(tmp_path, ["vm", "disable", "db", "--timeout-s", "20"], host_count=2,
                               GET=[make_vm("db", "running")], POST=[SILENCE, STORED])

@@ -13,6 +13,8 @@ namespace {
 
 // Bounds the time that a cluster without any quorum takes to refuse.
 constexpr int kMaxSendCount = 16;
+// The attempts after this many have no short timeout, so that they work on any network.
+constexpr int kMaxSilentHostCount = 2;
 
 // Endpoints are listed rack by rack. A stride near the golden section visits each of them once, and
 // spreads any run of consecutive attempts evenly over the racks.
@@ -55,17 +57,20 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
   std::deque<std::string> candidates = endpoints_;
   std::optional<Error> error;
   bool may_be_stored = false;
+  int silent_host_count = 0;
   error_body_.clear();
   for (int send_count = 0; send_count < kMaxSendCount; ++send_count) {
-    // Only the first attempt has the short timeout, so that the later ones work on any network.
-    const bool detects_silent_host = send_count == 0 && candidates.size() > 1 &&
-                                     request.is_repeatable() && !request.on_body_chunk;
+    const bool detects_silent_host = silent_host_count < kMaxSilentHostCount &&
+                                     candidates.size() > 1 && request.is_repeatable() &&
+                                     !request.on_body_chunk;
     HttpsOutcome outcome = transport_.send_to_first_reachable(config_, request, candidates,
                                                               deadline, detects_silent_host);
     if (!outcome.was_sent && detects_silent_host && read_monotonic_time() < deadline) {
       candidates = endpoints_;
+      silent_host_count = kMaxSilentHostCount;
       continue;
     }
+    silent_host_count += outcome.status_code == 0 ? 1 : 0;
     if (!outcome.was_sent) {
       error = error.value_or(Error{
           ErrorCode::kNoQuorum, fmt::format("no host is reachable (endpoint_count={}); {}: {}",
