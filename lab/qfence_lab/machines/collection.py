@@ -76,6 +76,7 @@ def merge_log_archives(archive_paths: list[Path], faults_path: Path,
         for path in archive_paths:
             subprocess.run(["tar", "-xf", path, "-C", work_directory], check=True)
         for name in RESULT_FILES:
-            shutil.copy(work_directory / name, output_directory)
+            for path in work_directory.glob(name):  # final.json needs a quorum.
+                shutil.copy(path, output_directory)
         (output_directory / "faults.jsonl").write_bytes(faults_path.read_bytes())
         merge_logs(output_directory)
