@@ -1,6 +1,7 @@
 """Founds a cluster with one rack on each machine, and writes each machine's archive."""
 
 import argparse
+import math
 from pathlib import Path
 
 from qfence_lab.fleet import make_event, make_fleet
@@ -9,7 +10,8 @@ from qfence_lab.scenario_parser import parse_scenario
 
 # The fleet's write intervals of 20 to 1,000 ms would saturate the storage machines.
 WRITE_INTERVAL_FACTOR = 25
-SHARDS_PER_MACHINE = 4
+# A shard needs two file descriptors for each VM and for each host, and may have only 20,000.
+VMS_PER_SHARD = 4200
 
 
 def main() -> None:
@@ -25,7 +27,8 @@ def main() -> None:
                           witness=False, lease_ms=None)
     for group in document["vms"]:
         group["write_interval_ms"] *= WRITE_INTERVAL_FACTOR
-    document["storage"]["shard_count"] = SHARDS_PER_MACHINE * len(options.storage)
+    document["storage"]["shard_count"] = len(options.storage) * math.ceil(
+        sum(group["count"] for group in document["vms"]) / VMS_PER_SHARD / len(options.storage))
     document["events"] = [make_event(0, "load", rate_per_s=options.requests_per_s, vms=["dev"])]
     write_archives(parse_scenario(document), options.hosts, options.storage,
                    options.archive_directory)

@@ -108,7 +108,7 @@ def compute_usage(samples: list[Table], begin_ns: int, end_ns: int, leader: str)
     usage = {name: 1000 * ticks[name] / total_ms for name in ("idle", "iowait", "steal")}
     for name, (running_ms, _) in last["threads"].items():
         usage[f"thread {name}"] = 100 * (running_ms - first["threads"].get(name, [0])[0]) / total_ms
-    usage["sent kB/s"] = sum(count - first["sent_bytes"][name] for name, count
+    usage["sent kB/s"] = max(count - first["sent_bytes"][name] for name, count
                              in last["sent_bytes"].items() if name != "lo") / 1000 / duration_s
     for index, name in enumerate(("leader running", "leader runnable")):
         if leader in last["node_threads"]:

@@ -19,7 +19,7 @@ from ..output_directory import claim_output_directory
 
 LOG_PATTERNS = ("storage/*/writes.csv", "cluster/hosts/*/leases.csv",
                 "cluster/hosts/*/*-events.jsonl", "*-requests.jsonl")
-UNCONVERTED_PATTERNS = ("cluster/hosts/*/*.log", "cluster/hosts/*/qfenced.pid", "*-samples.jsonl",
+UNCONVERTED_PATTERNS = ("cluster/hosts/*/*.log", "storage/*/*.log", "*-samples.jsonl",
                         "*-profile.txt")
 MIN_WRITE_SPACING_NS = 60 * NS_PER_S
 RESULT_FILES = ("inventory.json", "final.json")

@@ -22,7 +22,7 @@ struct RaftOptions {
   // The highest Configuration::feature_version. A peer may support one less, but only in a cluster
   // that has reached that version. The messages of any other outdated peer are ignored.
   std::uint32_t supported_feature_version = 0;
-  // Limits a snapshot chunk and a batch of entries. A larger entry is sent alone.
+  // Limits a snapshot chunk, and a batch without its first entry. A larger entry is sent alone.
   std::size_t max_message_bytes = std::size_t{512} * 1024;
   // Entries kept in memory before the snapshot, for followers that lag slightly.
   std::size_t retained_entry_count = 5000;

@@ -26,6 +26,8 @@ class RaftLog {
   const LogEntryPointer& get_entry(LogIndex index) const { return get_slot(index).entry; }
   // The approximate encoded size of the entries in [begin_index, end_index).
   std::size_t count_bytes(LogIndex begin_index, LogIndex end_index) const;
+  // The size of all entries through `index`, from an arbitrary origin.
+  std::size_t get_end_offset(LogIndex index) const { return get_slot(index).end_offset; }
   // Null from release_snapshot() until the next compaction.
   const SnapshotPointer& get_snapshot() const { return snapshot_; }
   const ConfigurationRecord& get_latest_configuration() const { return configurations_.back(); }

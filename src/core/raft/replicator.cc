@@ -20,8 +20,16 @@ constexpr std::size_t kMaxExemptBytes = std::size_t{64} * 1024;
 // Followers that return one after the other share one encoded snapshot.
 constexpr Duration kSnapshotRetention = 60s;
 
+// The batches of a backlog end at fixed offsets. So followers that begin at different indexes soon
+// need the same batches, which the leader encodes once and sends to each rack once.
 ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex first_index,
                                                 std::size_t max_bytes) {
+  const bool is_backlog = log.count_bytes(first_index, log.get_last_index().get_next()) > max_bytes;
+  const std::size_t first_end_offset = log.get_end_offset(first_index);
+  const std::size_t first_bytes = log.count_bytes(first_index, first_index.get_next());
+  if (is_backlog && first_bytes < max_bytes) {
+    max_bytes = first_bytes + max_bytes - first_end_offset % max_bytes;
+  }
   raft_pb::EntryList list;
   LogIndex index = first_index;
   do {

@@ -18,6 +18,8 @@ constexpr Duration kRelayTimeout = 2s;
 constexpr Duration kReturnGracePeriod = 1500ms;
 constexpr std::size_t kMinLargePayloadBytes = 1024;
 constexpr Duration kMaxOverloadDelay = 2s;
+// A relay sends a copy to each member, so everything behind a payload of this size is late.
+constexpr std::size_t kMinBulkPayloadBytes = std::size_t{128} * 1024;
 // A direct path gets a stream only after this time, because 1,000 handshakes would overload a
 // leader whose paths failed from overload.
 constexpr Duration kStreamDelay = 5s;
@@ -72,13 +74,20 @@ PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now)
   if (now >= group.next_check_time) {
     check_relay(group, now);
   }
-  if (path.unconfirmed_since && now - *path.unconfirmed_since > get_response_timeout()) {
+  if (path.unconfirmed_since && now - *path.unconfirmed_since > get_response_timeout(group, now)) {
     fail_path(path, now);
     ++group.direct_count;
     ++direct_count_;
   }
 
   const HostId relay = group.members[group.relay_index];
+  if (message.payload && message.payload->size() >= kMinBulkPayloadBytes &&
+      (path.is_working || is_in_grace_period(path, now))) {
+    // A direct message would overtake the payload, which the follower would then request again.
+    path.is_working = true;
+    path.unconfirmed_since = path.unconfirmed_since.value_or(now);
+    group.bulk_end_time = now + kMaxOverloadDelay;
+  }
   if (path.is_working) {
     if (expects_response(message.message) && !path.unconfirmed_since) {
       path.unconfirmed_since = now;
@@ -96,11 +105,14 @@ PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now)
           .maintains_stream = now >= path.usable_time + kStreamDelay};
 }
 
+bool RackPaths::is_in_grace_period(const Path& path, MonotonicTime now) const {
+  return now < path.return_time + kReturnGracePeriod &&
+         raft_.get_round_trip() < get_max_relay_delay();
+}
+
 bool RackPaths::relays_large_payloads(const Path& path, MonotonicTime now) const {
-  const bool is_in_grace_period =
-      now < path.return_time + kReturnGracePeriod && raft_.get_round_trip() < get_max_relay_delay();
   const bool is_overloaded = direct_count_ > options_.max_direct_count;
-  return path.is_working || is_in_grace_period ||
+  return path.is_working || is_in_grace_period(path, now) ||
          (is_overloaded && now < path.usable_time + kStreamDelay);
 }
 
@@ -126,10 +138,10 @@ void RackPaths::confirm_path(HostId follower, MonotonicTime send_time, Monotonic
     group.round_trip = now - send_time;
   }
   if (direct_count_ > options_.max_direct_count &&
-      send_time >= now - get_response_timeout() - kMaxOverloadDelay) {
+      send_time >= now - get_response_timeout(group, now) - kMaxOverloadDelay) {
     path.usable_time = now;
   }
-  const bool is_within_timeout = send_time >= now - get_response_timeout();
+  const bool is_within_timeout = send_time >= now - get_response_timeout(group, now);
   if (!path.is_working) {
     path.is_working = is_within_timeout && path.failure_time <= now - path.hold_down;
   } else if (path.unconfirmed_since && send_time >= *path.unconfirmed_since && is_within_timeout) {
@@ -183,6 +195,11 @@ void RackPaths::fail_path(Path& path, MonotonicTime now) {
 
 bool RackPaths::is_responsive(const Path& path, MonotonicTime now) const {
   return now - path.contact_time < raft_.get_election_timeout();
+}
+
+Duration RackPaths::get_response_timeout(const Group& group, MonotonicTime now) const {
+  return direct_round_trip_ + get_max_relay_delay() +
+         (now < group.bulk_end_time ? kMaxOverloadDelay : 0s);
 }
 
 // Shorter than a heartbeat interval, so a dead relay loses one heartbeat and causes no election.

@@ -46,8 +46,9 @@ class RackPaths {
     std::size_t direct_count = 0;
     MonotonicTime working_time;  // When most paths last worked, or the relay was chosen.
     MonotonicTime next_check_time;
-    Duration round_trip{};      // To the relay itself.
-    MonotonicTime sample_time;  // Only a request sent after this time updates round_trip.
+    Duration round_trip{};        // To the relay itself.
+    MonotonicTime sample_time;    // Only a request sent after this time updates round_trip.
+    MonotonicTime bulk_end_time;  // Until then, responses may wait behind a large payload.
   };
   struct Path {
     std::size_t group_index = 0;
@@ -65,10 +66,11 @@ class RackPaths {
   void update_direct_round_trip();
   void check_relay(Group& group, MonotonicTime now);
   static void fail_path(Path& path, MonotonicTime now);
+  bool is_in_grace_period(const Path& path, MonotonicTime now) const;
   bool relays_large_payloads(const Path& path, MonotonicTime now) const;
   bool is_responsive(const Path& path, MonotonicTime now) const;
   Duration get_max_relay_delay() const;
-  Duration get_response_timeout() const { return direct_round_trip_ + get_max_relay_delay(); }
+  Duration get_response_timeout(const Group& group, MonotonicTime now) const;
 
   HostId self_;
   const RaftNode& raft_;
