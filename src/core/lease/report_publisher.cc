@@ -5,6 +5,8 @@ namespace {
 
 // Batches the evaluation of reports, which all voters send at about the same time.
 constexpr Duration kEvaluationInterval = 10ms;
+// An evaluation takes about 15 ns for each pair of a reported host and a voter.
+constexpr Duration kEvaluationIntervalPerPair = 75ns;
 // Limits the rate of the reports that announce the return of a silent host.
 constexpr Duration kReturnReportInterval = 50ms;
 
@@ -20,8 +22,12 @@ void LeaseReportPublisher::handle_voter_report(HostId voter, const lease_pb::Vot
   suspicions_.handle_report(voter, report, now);
   prover_.handle_report(voter, report, now);
   renewal_times_.handle_report(voter, report, now);
+  const auto pair_count = static_cast<std::int64_t>(
+      std::max(suspicions_.count_suspects(), prover_.count_proofs()) * context_.all_voters.size());
   next_evaluation_time_ =
-      std::min(next_evaluation_time_, last_evaluation_time_ + kEvaluationInterval);
+      std::min(next_evaluation_time_,
+               last_evaluation_time_ +
+                   std::max(kEvaluationInterval, pair_count * kEvaluationIntervalPerPair));
 }
 
 bool LeaseReportPublisher::update_decisions(MonotonicTime now) {

@@ -26,8 +26,7 @@ void SuspicionTable::handle_report(HostId voter, const lease_pb::VoterReport& re
   position = {report.run_id(), report.sequence()};
   for (auto entry = suspects_.lower_bound(HostId(report.first_host()));
        entry != suspects_.end() && entry->first <= HostId(report.last_host()); ++entry) {
-    entry->second.report_times[voter].reset();
-    entry->second.silence_report_times[voter].reset();
+    entry->second.reports[voter] = {};
   }
   for (const Observation& observation : report.observations()) {
     const HostId host(observation.host());
@@ -41,12 +40,12 @@ void SuspicionTable::handle_report(HostId voter, const lease_pb::VoterReport& re
     }
     suspect.is_abandoned |= observation.kind() == Observation::FINAL_DEADLINE;
     suspect.last_report_time = now;
-    const bool is_silence = observation.kind() == Observation::SILENCE;
-    (is_silence ? suspect.silence_report_times : suspect.report_times)[voter] = now;
+    suspect.reports[voter] = {now, observation.kind() == Observation::SILENCE};
   }
 }
 
-bool SuspicionTable::has_majority(const ReportTimes& report_times, MonotonicTime now) const {
+bool SuspicionTable::has_majority(const Suspect& suspect, bool is_silence,
+                                  MonotonicTime now) const {
   const std::optional<MonotonicTime> contact_start = contact_.get_contact_start(now);
   if (!contact_start) {
     return false;
@@ -56,7 +55,8 @@ bool SuspicionTable::has_majority(const ReportTimes& report_times, MonotonicTime
       std::max(*contact_start + context_.timers.retry_interval, now - get_report_lifetime());
   const LeaseConfiguration& configuration = context_.view->committed;
   const std::size_t report_count = std::ranges::count_if(configuration.voters, [&](HostId voter) {
-    return report_times.get_value(voter) >= oldest_valid_time;
+    const Report& report = suspect.reports.get_value(voter);
+    return report.is_silence == is_silence && report.time >= oldest_valid_time;
   });
   return report_count >= configuration.get_majority();
 }
@@ -72,14 +72,14 @@ bool SuspicionTable::has_lost_lease(HostId host, const Suspect& suspect, Monoton
                          now - peers_.get_arm_time(host) <
                              context_.timers.get_grant_period() + 2 * contact_.get_round_trip();
   return !is_arming && !is_joining && !peers_.claims_lease(host, now) &&
-         has_majority(suspect.report_times, now);
+         has_majority(suspect, /*is_silence=*/false, now);
 }
 
 std::vector<SilentIncarnation> SuspicionTable::find_silent(MonotonicTime now) const {
   std::vector<SilentIncarnation> silent;
   for (const auto& [host, suspect] : suspects_) {
     if (context_.is_leader() && peers_.is_stale(host, now) &&
-        has_majority(suspect.silence_report_times, now)) {
+        has_majority(suspect, /*is_silence=*/true, now)) {
       silent.push_back({host, suspect.incarnation});
     }
   }

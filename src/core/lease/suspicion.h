@@ -21,15 +21,18 @@ class SuspicionTable {
   std::vector<RevocableIncarnation> find_revocable(MonotonicTime now);
   // Call after find_revocable.
   std::vector<SilentIncarnation> find_silent(MonotonicTime now) const;
+  std::size_t count_suspects() const { return suspects_.size(); }
 
  private:
-  using ReportTimes = HostTable<std::optional<MonotonicTime>>;  // By voter; empty once retracted.
+  struct Report {
+    MonotonicTime time = kDistantPast;  // Also once it is retracted.
+    bool is_silence = false;  // If so, it never counts toward a revocation without a mark.
+  };
   struct Suspect {
     Incarnation incarnation;
     bool is_abandoned = false;
     MonotonicTime last_report_time;
-    ReportTimes report_times;
-    ReportTimes silence_report_times;  // They never count toward a revocation without a mark.
+    HostTable<Report> reports;  // By voter.
   };
   struct ReportPosition {
     std::uint64_t run_id = 0;
@@ -38,7 +41,7 @@ class SuspicionTable {
 
   bool is_active(HostId host, Incarnation incarnation) const;
   Duration get_report_lifetime() const;
-  bool has_majority(const ReportTimes& report_times, MonotonicTime now) const;
+  bool has_majority(const Suspect& suspect, bool is_silence, MonotonicTime now) const;
   bool has_lost_lease(HostId host, const Suspect& suspect, MonotonicTime now) const;
 
   const LeaseContext& context_;

@@ -48,6 +48,28 @@ bool has_same_version(const ClusterState& earlier, const ClusterState& state, Vm
          (earlier_vm != nullptr && vm != nullptr && earlier_vm->version == vm->version);
 }
 
+// An entry duplicates the incident record of each failed host whose VMs it starts. So consecutive
+// actions for queued VMs of one priority, which are independent, are grouped by that host.
+void group_by_failed_host(const ClusterState& state, std::vector<cluster_pb::Command>& commands) {
+  std::vector<std::tuple<std::size_t, std::uint64_t, std::size_t>> keys;
+  std::optional<std::uint32_t> run_priority;
+  std::size_t run_index = 0;
+  for (const cluster_pb::Command& command : commands) {
+    const Vm* vm = state.find_vm(VmId(command.plan_action().vm()));
+    const auto priority = vm != nullptr && vm->state == VmState::kQueued
+                              ? std::optional(state.get_rule_set().get_effective_priority(*vm))
+                              : std::nullopt;
+    run_index += !priority || priority != run_priority ? 1 : 0;
+    run_priority = priority;
+    keys.emplace_back(run_index, priority ? vm->failure_id : 0, keys.size());
+  }
+  std::ranges::sort(keys);
+  std::vector<cluster_pb::Command> grouped(commands.size());
+  std::ranges::transform(keys, grouped.begin(),
+                         [&](const auto& key) { return std::move(commands[std::get<2>(key)]); });
+  commands = std::move(grouped);
+}
+
 }  // namespace
 
 PendingPlan::PendingPlan(ClusterState state, HostHealth health, Plan plan)
@@ -58,6 +80,7 @@ PendingPlan::PendingPlan(ClusterState state, HostHealth health, Plan plan)
       plan_(std::move(plan)),
       claimed_(base_.get_next_host_id().get_value()) {
   const RuleSet& rule_set = base_.get_rule_set();
+  group_by_failed_host(base_, plan_.commands);
   for (cluster_pb::Command& command : std::exchange(plan_.commands, {})) {
     Action& action = actions_.emplace_back(Action{std::move(command)});
     if (const Vm* vm = base_.find_vm(VmId(action.command.plan_action().vm()))) {
