@@ -64,6 +64,7 @@ A launch claims before it sweeps. In the other order, of two VMs that start toge
 ## Local templates (4)
 
 Samples made a recovery's check take milliseconds, but compared only 3 MiB. The whole digest is now computed once for each copy, when the first clone has run anywhere.
+That clone's launch first waited for it, which a large template would have turned into a launch timeout. It now starts pinned.
 It is tied to the inode, the size, and the times of creation and modification. The change time is useless, because libvirt changes a base's owner at each start.
 
 ## Shards (8)

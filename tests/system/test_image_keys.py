@@ -94,6 +94,7 @@ def test_data_file_that_only_a_header_names_goes_to_no_other_vm(lab):
 def test_vm_starts_on_a_copy_of_its_local_base_but_not_on_other_data(lab):
     base, other = create_file_guest(lab, "base")[1], create_file_guest(lab, "other")[1]
     add_clone(lab, "overlay", base)
+    wait_until(lambda: "content:" in lab.run_cli("disk", "list", "overlay").stdout)
 
     def restart_on_copy():
         """The lab's hosts share one file system, so a new file stands for another host's."""

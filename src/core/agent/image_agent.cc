@@ -139,7 +139,8 @@ class ImageAgent::Reconciliation {
     if (!is_open_) {
       add_compared_sources(state_, vm_, queries);
     }
-    instance_.images = ImageResolution(std::move(queries));
+    // A first launch does not wait for a template's digest, and so pins the VM until it has that.
+    instance_.images = ImageResolution(std::move(queries), is_open_);
     instance_.spec = vm_.spec;
     instance_.context = context;
     instance_.is_provisional = !is_current_;
@@ -192,7 +193,11 @@ class ImageAgent::Reconciliation {
                                   return is_current_ ? check_labels(state_, vm_, images) : Status();
                                 });
     const Result<ClaimNeed> need = status.and_then([&] { return submit_claim(images, is_open_); });
-    instance_.is_provisional |= !is_open_ && std::ranges::any_of(images, &ImageFacts::is_missing);
+    instance_.is_provisional |=
+        !is_open_ && std::ranges::any_of(images, [](const ImageFacts& facts) {
+          return facts.is_missing() || (facts.image().role() == ResolvedImage::BACKING &&
+                                        facts.image().storage_key().starts_with("file:"));
+        });
     if (!is_permitted) {
       instance_.progress.verdict =
           need ? std::nullopt : std::optional(make_failure(Failure::UNSAFE, need.error()));

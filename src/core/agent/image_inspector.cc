@@ -23,8 +23,9 @@ bool lacks_keys(const Image& image) {
 
 // Returns an empty string unless `image` is a local template.
 std::string get_template_name(const Image& image) {
-  const std::string& key = image.resolved().storage_key();
-  return image.role() == Image::BACKING && key.starts_with("content:") ? key + image.source() : "";
+  return image.role() == Image::BACKING && has_content_key(image.resolved())
+             ? image.resolved().storage_key() + image.source()
+             : "";
 }
 
 // A backing image matters only below an overlay that exists.
@@ -94,7 +95,7 @@ void ImageInspector::take_effects(ImageRound& round, std::vector<cluster_pb::Com
       std::erase_if(queries, [](const storage_pb::ImageQuery& query) {
         return !WritableDisk{query.image().source()}.is_resolvable();
       });
-      Inspection& inspection = inspections_[vm->id] = {ImageResolution(std::move(queries), false),
+      Inspection& inspection = inspections_[vm->id] = {ImageResolution(std::move(queries)),
                                                        round.now + kInspectionTimeout};
       inspection.images.send_requests(round, *vm);
       round.next_wakeup = std::min(round.next_wakeup, inspection.deadline);

@@ -59,11 +59,11 @@ storage_pb::Request make_image_request(const ImageRound& round, const Vm& vm,
                             !round.state.has_feature_version(3));
   const cluster_pb::Image* record =
       find_image(round.state.get_data().disk_table.get_disks(vm.id), query.image().source());
-  sent.set_may_be_template(
-      reads_templates && round.state.has_feature_version(3) &&
-      query.image().role() == ResolvedImage::BACKING &&
-      (record == nullptr || (record->role() == cluster_pb::Image::BACKING &&
-                             !record->was_written() && !record->resolved().is_local())));
+  const bool has_digest = record != nullptr && has_content_key(record->resolved());
+  sent.set_may_be_template((has_digest || reads_templates) && round.state.has_feature_version(3) &&
+                           query.image().role() == ResolvedImage::BACKING &&
+                           (record == nullptr || (record->role() == cluster_pb::Image::BACKING &&
+                                                  !record->was_written())));
   for (std::string& volume : list_labelled_slot_volumes(round.state)) {
     sent.add_slot_volumes(std::move(volume));
   }

@@ -24,6 +24,10 @@ struct ImageRound {
   MonotonicTime next_wakeup = MonotonicTime::max();
 };
 
+inline bool has_content_key(const cluster_pb::ResolvedImage& image) {
+  return image.storage_key().starts_with("content:");
+}
+
 // Returns a query for each image that the domain can write, and for those below them.
 std::vector<storage_pb::ImageQuery> list_image_queries(const cluster_pb::VmSpec& spec);
 
@@ -32,9 +36,10 @@ std::vector<storage_pb::ImageQuery> list_image_queries(const cluster_pb::VmSpec&
 class ImageResolution {
  public:
   ImageResolution() = default;
-  // With reads_templates, the key of a local backing file derives from its content.
+  // The key of a local backing file derives from its content if its record's does, or with
+  // reads_templates. That can take minutes on a host that has not read the file yet.
   explicit ImageResolution(std::vector<storage_pb::ImageQuery> queries,
-                           bool reads_templates = true);
+                           bool reads_templates = false);
 
   // Returns whether `reply` belongs to this object.
   bool handle_reply(const storage_pb::Reply& reply);
@@ -75,7 +80,7 @@ class ImageResolution {
 
   std::vector<Task> tasks_;
   std::optional<storage_pb::ImageLabel> label_;
-  bool reads_templates_ = true;
+  bool reads_templates_ = false;
 };
 
 }  // namespace qfence

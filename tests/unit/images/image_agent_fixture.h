@@ -159,6 +159,7 @@ class ImageAgentFixture : public ImageFixture {
   ImageProgress progress_;
   MonotonicTime now_{1h};
   bool has_quorum_ = true;
+  bool are_digests_pending_ = false;
   std::set<std::string> hung_sources_;
   std::set<std::string> read_only_sources_;  // Each write of their labels fails.
   std::vector<std::string> queried_sources_;
@@ -170,7 +171,8 @@ class ImageAgentFixture : public ImageFixture {
   void answer_request(ImageAgent& agent, const storage_pb::Request& request) {
     const storage_pb::ImageQuery& query = request.image();
     queried_sources_.push_back(query.image().source());
-    if (hung_sources_.contains(query.image().source())) {
+    if (hung_sources_.contains(query.image().source()) ||
+        (are_digests_pending_ && query.may_be_template())) {
       return;
     }
     label_count_ += query.has_new_label() ? 1 : 0;

@@ -253,6 +253,12 @@ TEST_F(ImageClaimsTest, RefusesALocalBaseThatDiffersInOneByte) {
   EXPECT_THAT(recover_with_byte('x'), HasSubstr("but the VM's data is on content:"));
 }
 
+TEST_F(ImageClaimsTest, FirstLaunchDoesNotWaitForTheDigestOfATemplate) {
+  create_image("overlay", create_image("local/base"));
+  are_digests_pending_ = true;
+  EXPECT_EQ(add_vm("db", format_disk("overlay")), "");
+}
+
 TEST_F(ImageClaimsTest, HostReadsItsCopyOfATemplateBeforeARecovery) {
   create_image("overlay", create_image("local/base"));
   ASSERT_EQ(add_vm("db", format_disk("overlay")), "");
