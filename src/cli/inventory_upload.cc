@@ -118,6 +118,7 @@ class BatchUpload {
     print_notice(fmt::format("the inventory exceeds one request, so its VMs are sent in {} batches",
                              batches_.size()));
     QFENCE_RETURN_IF_ERROR(compare_vm_names());
+    QFENCE_RETURN_IF_ERROR(check_rule_count());
     QFENCE_RETURN_IF_ERROR(check_batches());
     const Status status = is_dry_run_ ? send_rules() : store_changes();
     if (!status) {
@@ -210,6 +211,26 @@ class BatchUpload {
     if (invocation_.has_argument("--prune")) {
       pruned_names_.assign(unlisted_names.begin(), unlisted_names.end());
       return check_rule_members(unlisted_names);
+    }
+    return {};
+  }
+
+  // The cluster would refuse the rules only after the VMs are stored.
+  Status check_rule_count() {
+    const Result<Json> response = invocation_.fetch_json({.target = "/v1/rules"});
+    QFENCE_RETURN_IF_ERROR(response);
+    std::set<std::string> names;
+    for (const Json& rule : response->at("rules")) {
+      names.insert(rule.at("name").get<std::string>());
+    }
+    for (const cluster_pb::Rule& rule : inventory_.rules) {
+      names.insert(rule.name());
+    }
+    if (names.size() > kMaxRuleCount) {
+      return make_error(ErrorCode::kTooLarge,
+                        "the file has {} rules and the cluster {} others; the limit is {} rules",
+                        inventory_.rules.size(), names.size() - inventory_.rules.size(),
+                        kMaxRuleCount);
     }
     return {};
   }

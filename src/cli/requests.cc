@@ -173,9 +173,9 @@ std::string format_differences(bool is_complete, const Json& response) {
       add_names(key, label);
     }
   }
-  const Json fields = response.value("changed_fields", Json::array());
-  if (is_complete || fields.size() <= kMaxListedFieldCount) {
-    for (const Json& change : fields) {
+  if (const auto fields = response.find("changed_fields");
+      fields != response.end() && (is_complete || fields->size() <= kMaxListedFieldCount)) {
+    for (const Json& change : *fields) {
       text += fmt::format("  {} {}: {} {} -> {}\n", format_value(change.at("kind")),
                           format_value(change.at("name")), format_value(change.at("field")),
                           format_value(change.at("old")), format_value(change.at("new")));

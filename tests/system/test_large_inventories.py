@@ -81,3 +81,15 @@ def test_batches_start_no_stored_vm_before_its_rule_and_prune_none_that_a_rule_n
     hosts = {transition.get("host") for name in names
              for transition in lab.get_json(f"/v1/vms/{name}/explain")["history"]}
     assert hosts - {None, ""} == {"r3-h1"}
+
+
+def test_batches_store_nothing_if_the_rules_would_exceed_their_limit(start_lab, tmp_path):
+    lab = start_lab(make_small_fleet(rack_count=1, vm_count=2))
+    assert lab.run_cli("rule", "add", "host-spread", "stored", "--vms", "vm-1,vm-2").returncode == 0
+    path = tmp_path / "vms.toml"
+    path.write_text("".join(map(format_guest, range(GUEST_COUNT))) + "".join(
+        f'[[rules]]\nname = "rule-{index}"\nkind = "host_spread"\ntags = ["web"]\n'
+        for index in range(10_000)))
+    result = lab.run_cli("vm", "apply", path)
+    assert result.returncode != 0 and "the limit is 10000 rules" in result.stderr
+    assert set(lab.get_vms()) == {"vm-1", "vm-2"}

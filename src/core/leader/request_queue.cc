@@ -91,7 +91,6 @@ void RequestQueue::append_requests(LeaderLog& log, const HostHealth& health,
   step_work_bytes_ = 0;
   is_step_due_ = false;
   for (Request& request : std::exchange(queue_, {})) {
-    request.awaits_check = false;
     request.awaits_preparation = false;
     if (times.cluster_time_ms <= request.proposal.expiry_cluster_time_ms() &&
         !advance_request(request, log, health, times)) {
@@ -138,6 +137,14 @@ bool RequestQueue::advance_request(Request& request, LeaderLog& log, const HostH
     request.large_entry = **decoded;
     request.decoding = {};
   }
+  // A backlog would otherwise slow down every step, and so grow.
+  if (running_check_ &&
+      (request.check ||
+       (request.awaits_check &&
+        times.cluster_time_ms - request.arrival_cluster_time_ms <= kMaxAdmissionWaitMs))) {
+    return false;
+  }
+  request.awaits_check = false;
   return !must_yield(request.get_entry()) && process_request(request, log, health, times);
 }
 

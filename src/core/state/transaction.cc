@@ -106,12 +106,20 @@ bool has_equal_summaries(const Vm& vm, const SpecPointer& spec, const SpecPointe
          vm.get_latest_spec().has_equal_summary(pending_spec ? *pending_spec : *spec);
 }
 
+void set_claim_membership(StateData& data, VmId id, const VmDefinitions& definitions,
+                          bool is_member) {
+  const auto change_claims = is_member ? &DiskClaims::add_claims : &DiskClaims::remove_claims;
+  (data.disk_claims.*change_claims)(id, definitions.current.summary->claims);
+  if (definitions.latest.summary != definitions.current.summary) {
+    (data.disk_claims.*change_claims)(id, definitions.latest.summary->claims);
+  }
+}
+
 void index_definitions(StateData& data, const Vm& vm) {
-  data.disk_claims.remove_claims(vm.id,
-                                 data.definition_index.get_definitions(vm.id).collect_claims());
+  set_claim_membership(data, vm.id, data.definition_index.get_definitions(vm.id), false);
   data.definition_index.index_vm(vm);
   const VmDefinitions& definitions = data.definition_index.get_definitions(vm.id);
-  data.disk_claims.add_claims(vm.id, definitions.collect_claims());
+  set_claim_membership(data, vm.id, definitions, true);
   data.datastore_table.index_vm(vm.id, definitions);
 }
 
@@ -135,8 +143,7 @@ void store_vm_record(StateData& data, Vm vm) {
 
 void erase_vm(StateData& data, const Vm& vm) {
   data.vm_ids.erase(vm.get_name());
-  data.disk_claims.remove_claims(vm.id,
-                                 data.definition_index.get_definitions(vm.id).collect_claims());
+  set_claim_membership(data, vm.id, data.definition_index.get_definitions(vm.id), false);
   set_status_membership(data, vm, false);
   data.datastore_table.erase_vm(vm.id);
   data.definition_index.erase_vm(vm.id);
@@ -302,8 +309,8 @@ void Transaction::update_disk_claims(const Assignment& previous,
                                      const VmDefinitions& previous_definitions, Vm& vm) {
   const VmDefinitions& definitions = data_.definition_index.get_definitions(vm.id);
   data_.datastore_table.index_vm(vm.id, definitions);
-  data_.disk_claims.remove_claims(vm.id, previous_definitions.collect_claims());
-  data_.disk_claims.add_claims(vm.id, definitions.collect_claims());
+  set_claim_membership(data_, vm.id, previous_definitions, false);
+  set_claim_membership(data_, vm.id, definitions, true);
   if (definitions.current.summary->collect_writable_disks() ==
       previous_definitions.current.summary->collect_writable_disks()) {
     return;
@@ -341,8 +348,13 @@ void Transaction::record_transition(Vm& vm) {
 
 void Transaction::delete_vm(const Vm& vm) {
   emit_vm_event(ClusterEventKind::kVmRemoved, vm, *vm.failure_detail);
-  store_retired_disks(data_, data_.disk_table.get_disks(vm.id),
-                      vm.guest_status->is_release_requested());
+  const bool is_released = vm.guest_status->is_release_requested();
+  if (const cluster_pb::VmDisks& disks = data_.disk_table.get_disks(vm.id);
+      is_released || std::ranges::any_of(disks.images(), is_superseded)) {
+    store_retired_disks(data_, disks, is_released);
+  } else {
+    data_.disk_table.erase_record(vm.id);
+  }
   raise_disk_floors(vm);
   erase_vm(data_, vm);
 }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <unordered_map>
+#include <utility>
 
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
@@ -113,40 +113,33 @@ InventoryDifference compare_selection(const ClusterState& state,
   return difference;
 }
 
-Json encode_difference(const InventoryDifference& difference) {
-  // The VMs of a selection have few distinct values.
-  auto parse_value = [values = std::unordered_map<std::string_view, Json>()](
-                         const std::string& text) mutable -> const Json& {
-    const auto [entry, is_new] = values.try_emplace(text);
-    return is_new ? entry->second = Json::parse(text) : entry->second;
+std::string format_difference(const InventoryDifference& difference) {
+  std::string text = fmt::format(R"("unchanged_count":{},"unchanged_rule_count":{})",
+                                 difference.vms.unchanged_count, difference.rules.unchanged_count);
+  const auto append_names = [&](std::string_view key, const std::vector<std::string>& names) {
+    text += fmt::format(R"(,"{}":{})", key, dump_json(names));
   };
-  Json fields = Json::array();
-  for (const FieldChange& change : difference.fields) {
-    // Json's own initializer list would build a temporary array for each field.
-    fields.push_back(Json::object_t{{"kind", change.kind},
-                                    {"name", change.name},
-                                    {"field", change.field},
-                                    {"old", parse_value(change.old_json)},
-                                    {"new", parse_value(change.new_json)}});
+  append_names("updated", difference.vms.updated);
+  append_names("added", difference.vms.added);
+  append_names("updated_rules", difference.rules.updated);
+  append_names("added_rules", difference.rules.added);
+  append_names("updated_datastores", difference.datastores.updated);
+  append_names("added_datastores", difference.datastores.added);
+  text += R"(,"changed_fields":[)";
+  for (const char* separator = ""; const FieldChange& change : difference.fields) {
+    fmt::format_to(std::back_inserter(text),
+                   R"({}{{"kind":"{}","name":{},"field":"{}","old":{},"new":{}}})",
+                   std::exchange(separator, ","), change.kind, quote_json_string(change.name),
+                   change.field, change.old_json, change.new_json);
   }
-  Json document = Json::object_t{{"unchanged_count", difference.vms.unchanged_count},
-                                 {"updated", difference.vms.updated},
-                                 {"added", difference.vms.added},
-                                 {"unchanged_rule_count", difference.rules.unchanged_count},
-                                 {"updated_rules", difference.rules.updated},
-                                 {"added_rules", difference.rules.added},
-                                 {"updated_datastores", difference.datastores.updated},
-                                 {"added_datastores", difference.datastores.added}};
-  // An object copies its values whenever it grows.
-  document.get_ref<Json::object_t&>().reserve(document.size() + 3);
-  document["changed_fields"] = std::move(fields);
+  text += ']';
   if (!difference.pruned_vms.empty()) {
-    document["removed"] = difference.pruned_vms;
+    append_names("removed", difference.pruned_vms);
   }
   if (!difference.selected_vms.empty()) {
-    document["selected"] = difference.selected_vms;
+    append_names("selected", difference.selected_vms);
   }
-  return document;
+  return text;
 }
 
 std::vector<std::string> list_displaced_vms(const ClusterState& state,

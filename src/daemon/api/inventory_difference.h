@@ -38,7 +38,8 @@ InventoryDifference compare_inventory(const ClusterState& state,
                                       const cluster_pb::ApplyVms& command);
 InventoryDifference compare_selection(const ClusterState& state,
                                       const cluster_pb::ChangeVms& command);
-Json encode_difference(const InventoryDifference& difference);
+// Returns the members of a JSON object. For 100,000 VMs, a tree would take longer than the change.
+std::string format_difference(const InventoryDifference& difference);
 
 // The running VMs that must leave their host because of the rules in `command`.
 std::vector<std::string> list_displaced_vms(const ClusterState& state,

@@ -51,15 +51,6 @@ HttpResponse make_change_response(const ChangeReceipt& receipt) {
   if (receipt.is_replayed) {
     document["replayed"] = true;
   }
-  if (receipt.difference) {
-    Json difference = encode_difference(*receipt.difference);
-    auto& fields = document.get_ref<Json::object_t&>();
-    // An object copies its values whenever it grows.
-    fields.reserve(2 * (fields.size() + difference.size()));
-    for (auto& [key, value] : difference.get_ref<Json::object_t&>()) {
-      fields.emplace_back(key, std::move(value));
-    }
-  }
   if (!receipt.moved_vms.empty()) {
     document["moved"] = receipt.moved_vms;
   }
@@ -75,7 +66,11 @@ HttpResponse make_change_response(const ChangeReceipt& receipt) {
   if (!receipt.token.empty() && !receipt.is_dry_run) {
     document["token"] = receipt.token;
   }
-  return make_json_response(document);
+  HttpResponse response = make_json_response(document);
+  if (receipt.difference) {
+    response.body.insert(response.body.rfind('}'), ',' + format_difference(*receipt.difference));
+  }
+  return response;
 }
 
 }  // namespace qfence

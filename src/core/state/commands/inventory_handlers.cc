@@ -342,8 +342,16 @@ Status apply_command(Transaction& transaction, const cluster_pb::RefreshSummarie
 
 Status remove_vms(Transaction& transaction, const std::vector<VmId>& ids) {
   // Without its tags, a VM leaves the rules that name them.
+  const ClusterState& state = transaction.get_state();
+  const auto is_named_by_rule = [&](const std::string& tag) {
+    return state.get_rule_set().tags.contains(tag);
+  };
   for (const VmId id : ids) {
-    if (const Vm& current = *transaction.get_state().find_vm(id); !current.spec->tags().empty()) {
+    // One without a host is deleted below.
+    if (const Vm& current = *state.find_vm(id);
+        current.get_assigned_host().is_set()
+            ? !current.spec->tags().empty()
+            : std::ranges::any_of(current.spec->tags(), is_named_by_rule)) {
       VmSpec fields = current.get_latest_spec().get_fields();
       fields.clear_tags();
       const SpecPointer spec = current.get_latest_spec().replace_fields(std::move(fields));

@@ -129,16 +129,14 @@ void DiskTable::insert_record(VmDisks disks) {
   for (const auto& [key, use] : obsolete_entries) {
     set_membership(key, use, vm, false);
   }
-  records_.get_mutable(vm.get_value()) = std::move(disks);
+  records_.assign(vm.get_value(), std::move(disks));
 }
 
 void DiskTable::erase_record(VmId vm) {
-  if (records_.find(vm.get_value()) != nullptr) {
-    VmDisks empty_record;
-    empty_record.set_vm(vm.get_value());
-    insert_record(std::move(empty_record));
-    records_.erase(vm.get_value());
+  for (const auto& [key, use] : collect_index_entries(get_disks(vm))) {
+    set_membership(key, use, vm, false);
   }
+  records_.erase(vm.get_value());
 }
 
 void DiskTable::set_membership(const std::string& key, Use use, VmId vm, bool is_member) {

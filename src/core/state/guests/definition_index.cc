@@ -4,12 +4,6 @@
 
 namespace qfence {
 
-WritableDiskSet VmDefinitions::collect_claims() const {
-  WritableDiskSet claims = current.summary->claims;
-  claims.insert(latest.summary->claims.begin(), latest.summary->claims.end());
-  return claims;
-}
-
 WritableDiskSet VmDefinitions::collect_writable_disks() const {
   WritableDiskSet disks = current.summary->collect_writable_disks();
   disks.merge(latest.summary->collect_writable_disks());

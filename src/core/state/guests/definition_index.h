@@ -22,8 +22,7 @@ struct VmDefinitions {
   bool has_libvirt_xml() const {
     return !current.summary->uuid.empty() || !latest.summary->uuid.empty();
   }
-  // Each returns the union over both definitions.
-  WritableDiskSet collect_claims() const;
+  // Returns the union over both definitions.
   WritableDiskSet collect_writable_disks() const;
 };
 
