@@ -40,7 +40,8 @@ def format_domain(generator: random.Random, name: str, memory_mib: int, size_byt
               "      <model type='virtio'/>\n    </interface>\n"
               for _ in range(generator.randint(1, 3))]
     head = "".join(parts)
-    return head + "".join(_PORTS[:(size_bytes - len(head)) // 240]) + "  </devices>\n</domain>\n"
+    ports = _PORTS[:(size_bytes - len(head)) // len(_PORTS[0])]
+    return head + "".join(ports) + "  </devices>\n</domain>\n"
 
 
 _PORTS = [f"    <controller type='pci' index='{port}' model='pcie-root-port'>\n"

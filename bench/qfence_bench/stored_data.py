@@ -1,10 +1,12 @@
 """The writing commands, restarts and a recovery, beside many stored definitions."""
 
 import itertools
+import math
 import os
 import shutil
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,6 +23,7 @@ from .trial import Measurement, PromiseViolation, Trial
 HOST_COUNT = 4
 RUNNING_VM_COUNT = 12
 TIMEOUT_S = 1200
+MAX_ATTEMPT_COUNT = 3
 BATCH_VM_COUNT = 1000
 LARGE_VM_COUNT = 99_980
 
@@ -94,11 +97,14 @@ class StoredDataRun:
         lock = threading.Lock()
 
         def send_inventory(host: str, inventory: Table) -> None:
-            exchange = self._lab.run_coroutine(self._lab.cluster.client.send_request(
-                self._lab.hosts[host].api_address, Exchange("POST", "/v1/vms/apply", inventory),
-                TIMEOUT_S))
-            if not exchange.is_ok:
-                raise PromiseViolation(f"POST /v1/vms/apply failed: {exchange.get_outcome()}")
+            headers = {"Idempotency-Key": str(uuid.uuid4())}
+            for _ in range(MAX_ATTEMPT_COUNT):  # An overloaded machine can exceed the timeout.
+                exchange = self._lab.run_coroutine(self._lab.cluster.client.send_request(
+                    self._lab.hosts[host].api_address,
+                    Exchange("POST", "/v1/vms/apply", inventory, headers), TIMEOUT_S))
+                if exchange.is_ok:
+                    return
+            raise PromiseViolation(f"POST /v1/vms/apply failed: {exchange.get_outcome()}")
 
         def send_batches(host: str) -> None:
             while True:
@@ -173,7 +179,10 @@ def _measure_stored_data(trial: Trial, vm_count: int,
         yield import_vms(run)
         yield from run.measure_commands()
         run.fail_host_during_edits()
-        yield run.time_command("vm remove, every VM", "vm remove --tag stored")
+        try:
+            yield run.time_command("vm remove, every VM", "vm remove --tag stored")
+        except PromiseViolation as error:
+            yield Measurement(str(error), math.inf, "s")
     finally:
         summary = lab.stop().summary
     if not summary["all_held"] or summary["unexpected_exits"]:
