@@ -419,7 +419,7 @@ TEST_F(Version2PinTest, BackupOfAnEarlierReleaseBootsNoOtherCopy) {
   EXPECT_TRUE(recovers_with_offer(shared_cluster, "shared directory /images"));
 }
 
-TEST_F(UnprobedDirectoryTest, LastHostInABackupOf050PinsNoDiskThatAFailedStartMayHaveLacked) {
+TEST_F(Version2PinTest, LastHostInABackupOf050PinsNoDiskThatAFailedStartMayHaveLacked) {
   for (const char* source : {"type='volume'><source pool='local' volume='web'",
                              "type='file'><source file='/web/a' startupPolicy='optional'"}) {
     cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
