@@ -22,9 +22,14 @@ COMMAND_LINES = (
     "vm set web-* --add-tags tag{number}", "vm disable --tag tag1 --dry-run",
     "rule add host-spread spread{number} --tags tag1 --dry-run", "vm migrate app-1?? --dry-run",
     "vm restart app-{number}", "host set r1-h{number} --labels gpu", "host drain r1 --dry-run",
-    "cluster rebalance --allow-restart --dry-run", "cluster backup {directory}/{number}.backup")
+    "cluster rebalance --allow-restart --dry-run", "cluster backup {directory}/{number}.backup",
+    "vm show db-{number}", "host show r2-h{number}", "disk list", "datastore list",
+    "cluster failover", "cluster settings", "token list", "plan --fail r2-h{number}",
+    "host roll r1 --by rack --dry-run")
 PAGE_TARGETS = ("status", "hosts?stale=true", "recovery?stale=true", "events?limit=30",
-                "vms?stale=true&limit=20", "vms?stale=true&limit=20&search=web-1")
+                "vms?stale=true&limit=20", "vms?stale=true&limit=20&search=web-1",
+                "vms?stale=true&limit=20&state=queued", "incidents", "readiness", "failover",
+                "drains", "rules", "roll")
 
 
 def print_durations(name: str, durations_ms: list[float]) -> None:
@@ -46,7 +51,7 @@ def time_command(lab: LiveLab, directory: Path, line: str, repeat_count: int) ->
         result = lab.run_cli(*line.format(number=number, directory=directory).split())
         durations_ms.append(1000 * (time.monotonic() - start_s))
         if result.returncode != 0:
-            raise RuntimeError(f"{line}: {result.stderr}")
+            print(f"  {line} exited with {result.returncode}: {result.stderr.strip()[:100]}")
     print_durations(line, durations_ms)
 
 

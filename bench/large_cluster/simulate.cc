@@ -162,10 +162,10 @@ int main(int argument_count, char** arguments) try {
   CLI::App application("Simulates the loss and the return of the leader's quarter of the hosts.");
   qfence::BenchmarkOptions options;
   application.add_option("--seed", options.seed);
-  application.add_option("--hosts", options.host_count)->check(CLI::Range(8, 2047));
+  application.add_option("--hosts", options.host_count)->check(CLI::Range(8, 2000));
   application.add_option("--vms-per-host", options.vms_per_host)->check(CLI::Range(1, 11));
   application.add_option("--requests-per-s", options.requests_per_s)->check(CLI::Range(0, 5000));
-  application.add_option("--shards", options.shard_count)->check(CLI::Range(1, 64));
+  application.add_option("--shards", options.shard_count)->check(CLI::Range(1, 32));
   CLI11_PARSE(application, argument_count, arguments);
   // libstdc++ and malloc omit atomic operations until the process has created a thread.
   std::thread([] {}).join();

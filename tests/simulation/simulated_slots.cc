@@ -7,7 +7,7 @@
 namespace qfence {
 namespace {
 
-constexpr std::uint64_t kFirstShardAddress = 1000;
+constexpr std::uint64_t kFirstShardAddress = 2010;
 constexpr std::uint64_t kMaxShardCount = 8;
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kMaxWriteTime = 5ms;

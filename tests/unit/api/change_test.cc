@@ -209,8 +209,7 @@ TEST(ApiAdmissionTest, CheckUnderLoadRunsIfPreferredAndIsOtherwiseReportedAsSkip
   }
 }
 
-TEST(ApiAdmissionTest, CheckOfALargeClusterRunsOnlyIfPreferred) {
-  ApiHarness api(kVmCountAtRackHeadroom);
+void add_disabled_vms(ApiHarness& api) {
   cluster_pb::Command command;
   for (int index = 0; index < 10'000; ++index) {
     cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms();
@@ -220,6 +219,32 @@ TEST(ApiAdmissionTest, CheckOfALargeClusterRunsOnlyIfPreferred) {
     spec.set_enabled(false);
   }
   api.backend.model.execute(command);
+}
+
+TEST(ApiStatusTest, LargeClusterListsANewProblemLaterAndAnEndedOneAtOnce) {
+  ApiHarness api;
+  add_disabled_vms(api);
+  ClusterModel& model = api.backend.model;
+  for (const Host& host : ChunkedTable(model.get_state().get_hosts())) {
+    model.submit_for_host("report_hypervisor", host.get_name(),
+                          "is_responsive: true offers: 'bridge' offers: 'bridge br1'");
+  }
+  const auto list_problem_vms = [&] { return request_json(api, "GET /v1/status")["problem_vms"]; };
+  EXPECT_EQ(list_problem_vms(), Json::array());
+  model.execute(parse_command(
+      "apply_vms { vms { name: 'web' memory_mib: 1024 vcpus: 1 libvirt_xml: \"<domain type='kvm'>"
+      "<devices><interface type='bridge'><source bridge='br0'/></interface></devices></domain>\" "
+      "} }"));
+  EXPECT_EQ(list_problem_vms(), Json::array());
+  api.advance_time(2s);
+  EXPECT_EQ(list_problem_vms(), Json::array({"web"}));
+  model.execute(parse_command("disable_vm { vm: 'web' }"));
+  EXPECT_EQ(list_problem_vms(), Json::array());
+}
+
+TEST(ApiAdmissionTest, CheckOfALargeClusterRunsOnlyIfPreferred) {
+  ApiHarness api(kVmCountAtRackHeadroom);
+  add_disabled_vms(api);
   EXPECT_TRUE(
       request_json(api, "POST /v1/vms/disabled-1/enable").contains("headroom_check_skipped"));
   api.prefers_headroom_check = true;

@@ -144,6 +144,48 @@ TEST_F(RackRelayTest, RackWithEmptyDisksGetsTheLogThroughItsRelay) {
   EXPECT_EQ(recipient_count, 1U);
 }
 
+// Each host is cut off at another index.
+TEST_F(RackRelayTest, HostsOfAReturningRackGetTheSameBatches) {
+  const std::vector<HostId> rack = list_rack_hosts(relays.front());
+  Random& random = cluster.get_environment().random;
+  const auto commit_large_entry = [&](std::size_t index) {
+    cluster_pb::Command command;
+    cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
+        make_vm_spec(fmt::format("large{}", index), 1024);
+    spec.set_enabled(false);
+    std::string text;
+    while (text.size() < 60'000) {
+      text += fmt::format("{:016x}", random.draw_bits());
+    }
+    spec.set_libvirt_xml(
+        fmt::format("<domain type='kvm'><name>{}</name><description>{}</description></domain>",
+                    spec.name(), text));
+    cluster.commit_change(leader, command);
+  };
+  for (std::size_t index = 0; index < 60; ++index) {
+    if (index < rack.size()) {
+      cluster.partition_hosts({rack[index]});
+    }
+    commit_large_entry(index);
+  }
+  cluster.advance_time(2s);
+  std::set<std::string> batches;
+  cluster.get_environment().observe_message = [&](HostId from, const PeerMessage& message) {
+    if (node_pb::Envelope envelope; from == leader && envelope.ParseFromString(message.bytes)) {
+      batches.insert(envelope.fan_out().payloads().begin(), envelope.fan_out().payloads().end());
+    }
+  };
+  cluster.heal_network();
+  cluster.advance_time(5s);
+
+  for (const HostId host : rack) {
+    EXPECT_TRUE(cluster.get_host(host).get_daemon().find_node()->get_state().find_vm("large59"));
+  }
+  // The backlog has 2 MB. Only each host's first batch of it is its own.
+  std::erase_if(batches, [](const std::string& batch) { return batch.size() < 10'000; });
+  EXPECT_THAT(batches.size(), testing::AllOf(testing::Ge(4U), testing::Le(rack.size() + 5)));
+}
+
 TEST(RackRelayOverloadTest, LargeEntriesUseSlowRelaysIfMostPathsAreSlow) {
   RunningCluster cluster(
       {.host_count = kHostCount,

@@ -37,6 +37,18 @@ TEST_F(WhatIfTest, HeadroomSaysWhatIsMissing) {
             "the loss of rack r1 would leave 1 VM queued (memory_mib=8192, vcpus=1)");
 }
 
+TEST(LargeWhatIfTest, LongQueueIsPredictedWithinThreePercent) {
+  ClusterModel cluster = start_fleet(
+      generate_fleet({.hosts_per_rack = 60, .utilization_after_loss = 1.2, .vm_count = 12'000}));
+  const auto predicted_count =
+      static_cast<double>(predict_failure(cluster.get_state(), {}, {"r1"})->queued_vm_count);
+  cluster.fence_rack("r1");
+  cluster.settle();
+  const auto queued_count = static_cast<double>(cluster.get_state().count_vms(VmState::kQueued));
+  EXPECT_GT(queued_count, 1000);
+  EXPECT_NEAR(predicted_count, queued_count, 0.03 * queued_count);
+}
+
 TEST_F(WhatIfTest, HeadroomRespectsHardRules) {
   set_rule("name: 'pin' kind: REQUIRED_LOCATION vms: 'on-r2-h1' hosts: 'r2-h1'");
   const Headroom headroom = compute_headroom(get_state());
