@@ -127,6 +127,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [What the fixes of 0.6.0 cost](costs-0.6.0.md)
 - [1,000 hosts on 32 cores, and tuning attempts at 80](large-lab.md)
 - [Runs on separate machines](separate-machines.md)
+- [2,000 hosts on the short lease](two-thousand-hosts.md)
 - [A rack of QEMU guests on Ceph](ceph-rack.md)
 - [What we take from other HA managers](peers.md)
 

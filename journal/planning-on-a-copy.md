@@ -35,7 +35,7 @@ of all plans, including those of rebalancings, and hash lookups in `RuleSet` abo
 
 The state already refused an action that overcommits. That is not enough for a stale plan: it would accept a stop after an `undrain`, and a low priority in capacity that a new VM needs.
 `PendingPlan` removes those conservatively, and the next plan is then exclusive. So the validation can be simple, and a stream of requests costs at most one plan.
-A fence during a long background plan still waits for it, unless the cluster is small enough to plan in the step.
+A fence during a long background plan waited for it until [the second round](#a-second-round).
 
 | Longest step of the recovery, 100,000 VMs | ms |
 |---|---|
@@ -99,3 +99,24 @@ At 100,000 VMs, the status in a shortage (61 s), `plan --fail` (52 s) and a reba
   The first attempt of a repeatable request now has `TCP_USER_TIMEOUT`, and the test's command takes about 6 s.
 - **A p99 of 9 to 16 s on six cores** looks like a queue, not a collapse. With 80 hosts on six shared cores and the loss of the leader's rack, 100 requests a second had a p99 of at most 1.4 s in any two seconds.
   At 500 it was 4 to 6 s before the fault, and up to 8 s after it. The rate of completed requests stayed constant, the queue drained under the same load, and the last VM ran after 13.3 s. One run of each; the original figure was not reproduced.
+
+## A second round
+
+`qfence-planning-bench --hosts 2000 --vms 100000 rules`, old and new side by side on three new seeds, at a load average of 90 to 125. CPU seconds:
+
+ROUND2
+
+| Change | Gain |
+|---|---|
+| A prediction with over 1,000 queued VMs makes room by migration only in its first round | Most of the gain of the what-if and of the headroom with a queue. It counted 11,487 queued VMs where 48 rounds had counted 11,716 |
+| The hosts are evaluated once for all explanations of queued VMs | They had been 36% of that what-if |
+| Rule indexes in arrays; 1 million balancing steps, and 25,000 for one host | Together 5 to 30% of a plan. The effect on the balance was not measured |
+| A fence abandons an earlier plan, and its own plan has a thread of its own | It no longer waits for a rebalancing's 1.3 s, or a shortage's. The plan of an earlier fence continues, or a series of fences would postpone every start |
+| Above 10,000 VMs, the status scans for problems at most once in 100 us for each VM | Metrics at 100,000 VMs: 1 to 2.8 s of the API thread, to 0.2 s between scans |
+
+The status never waited for more than 200 ms for its headroom; the 61 s were the background thread's.
+
+**A shortage still misses 1 s.** Its profile is flat: two repairs with their searches have 48%, making room 24%, and building the problem 11%. Planning during the lease, on the state that the fences will leave,
+would hide all of it. It was not built: hosts are fenced in batches and storage fences can fail, so that plan would need a validation of its own.
+
+Dry runs remain the slowest requests, because each settles two copies of the state. With 36,800 queued VMs, that of 100 migrations took 7 s, and that of a rack's drain 4.4 s.
