@@ -104,13 +104,19 @@ At 100,000 VMs, the status in a shortage (61 s), `plan --fail` (52 s) and a reba
 
 `qfence-planning-bench --hosts 2000 --vms 100000 rules`, old and new side by side on three new seeds, at a load average of 90 to 125. CPU seconds:
 
-ROUND2
+| | before | after |
+|---|---|---|
+| A quarter's plan, 90% full | 0.81, 1.22, 1.05 | 0.77, 1.00, 0.74 |
+| The same, 115% full | 2.6, 4.6, 2.4 | 1.7, 3.8, 2.4 |
+| The next plan, with 10,000 to 12,000 queued VMs | 1.2, 1.4, 1.2 | 1.1, 1.3, 2.1 |
+| The what-if of that shortage | 15.8, 42.6, 12.7 | 4.0, 7.1, 5.0 |
+| The headroom with that queue | 30.2, 37.2, 11.8 | 4.6, 5.5, 5.7 |
 
 | Change | Gain |
 |---|---|
 | A prediction with over 1,000 queued VMs makes room by migration only in its first round | Most of the gain of the what-if and of the headroom with a queue. It counted 11,487 queued VMs where 48 rounds had counted 11,716 |
 | The hosts are evaluated once for all explanations of queued VMs | They had been 36% of that what-if |
-| Rule indexes in arrays; 1 million balancing steps, and 25,000 for one host | Together 5 to 30% of a plan. The effect on the balance was not measured |
+| Rule indexes in arrays; 1 million balancing steps, and 25,000 for one host | Together 0 to 33% of a plan. The effect on the balance was not measured |
 | A fence abandons an earlier plan, and its own plan has a thread of its own | It no longer waits for a rebalancing's 1.3 s, or a shortage's. The plan of an earlier fence continues, or a series of fences would postpone every start |
 | Above 10,000 VMs, the status scans for problems at most once in 100 us for each VM | Metrics at 100,000 VMs: 1 to 2.8 s of the API thread, to 0.2 s between scans |
 
