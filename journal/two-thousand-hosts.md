@@ -34,8 +34,6 @@ From the deadline to the 90% mark, a survivor's machine was 50% idle, and its no
 | Each entry of 1,024 starts duplicates all 480 incident records | 23% of appending the starts, in `qfence-step-bench` | The starts of one priority are grouped by failed host. Not measured alone |
 | The returning hosts' backlog was not shared | The leader sent 2.4 GB, or 200 MB for each rack; a host needed about 16 MB | See below |
 
-RUN2
-
 ## Found before the first run
 
 | Cause | Change | Gain |
@@ -47,7 +45,14 @@ RUN2
 `qfence-large-cluster-bench` runs the production core of 2,000 hosts in virtual time, with one VM each. It needs 23 GB and over 15 minutes. It steps a node after each message, includes its
 background tasks and has cold caches, so it overstates the CPU time: the real leader used 66% of a core under the same requests.
 
-SIM
+| The leader | node thread, % of a core | messages/s | kB/s | lease datagrams/s |
+|---|---|---|---|---|
+| 2,000 VMs start | 154 to 326 | 530 | 11,300 | 9,100 |
+| Idle | 6 to 10 | 73 | 295 | 6 |
+| 500 requests a second | 106 to 116 | 780 | 4,500 | 6 |
+| The election, 2 s | 8 to 10 | 3,000 | 220 | 5 |
+
+Two runs did not get further: the simulator's shards had the addresses of hosts 1,000 and above, so the hosts stayed on the long lease.
 
 ## The backlog
 
