@@ -3,7 +3,7 @@
 ## The question
 
 Does a quarter of 2,000 hosts with 100,000 VMs recover within 2 s of its lease, with no election under 500 requests a second, and rejoin within 5 s?
-Only separate machines hold 2,000 daemons and 100,000 processes. [The benchmark](../bench/large_cluster/README.md) ran on 50 eight-core machines and three for storage.
+Only separate machines hold 2,000 daemons and 100,000 processes. [The benchmark](../bench/large_cluster/README.md) ran on 50 eight-core machines and three or six for storage.
 So five daemons shared each core: 100 ms of work on every replica takes 500 ms there, and the leader competes with 39 followers.
 
 The limit is about 0.9 s after the lease deadline: with aggregated rounds a voter reports a silence 0.5 s after it, and two commits and a launch follow.
@@ -28,11 +28,14 @@ From the deadline to the 90% mark, a survivor's machine was 50% idle, and its no
 
 | Cause | Evidence | Change |
 |---|---|---|
-| The whole tail from 19 s: 3,300 launches hung at the storage | Some failed with "Too many open files"; each of 12 shards may have 20,000 | The benchmark has 24 shards |
+| The whole tail from 19 s: 3,300 launches hung at the storage | Some failed with "Too many open files"; each of 12 shards may have 20,000 | The benchmark has 18 shards |
 | Each report of a recovered VM searched all 480 failures | 34% of a follower's 1.1 s while the reports arrived | One failure is searched unless another instance has ended. Applying 25,000 reports: 1.8 s to 0.2 or 0.3 s |
 | 1,520 voters each report 480 hosts twice a second | The leader's lease thread was saturated from 12.2 to 16 s, and the fence proof followed the `Revoke` by 1 s | Renewal times come from 128 voters, one table holds both kinds of suspicion, and evaluations are 72 ms apart at this size. Not measured alone |
 | Each entry of 1,024 starts duplicates all 480 incident records | 23% of appending the starts, in `qfence-step-bench` | The starts of one priority are grouped by failed host. Not measured alone |
 | The returning hosts' backlog was not shared | The leader sent 2.4 GB, or 200 MB for each rack; a host needed about 16 MB | See below |
+
+With 24 shards on the three storage machines, the cluster never came up. Without any VM, each storage machine's network tunnel, which has one core, stayed saturated for 3 minutes, and TCP used 700 to 800 MB.
+Every slot probe took over 2 s, and hosts reported lost storage 2,137 times. The 48,000 connections did not recover by themselves. No logs were kept, so it is unknown whether retries sustained the overload.
 
 ## Found before the first run
 

@@ -11,7 +11,8 @@ from qfence_lab.scenario_parser import parse_scenario
 # The fleet's write intervals of 20 to 1,000 ms would saturate the storage machines.
 WRITE_INTERVAL_FACTOR = 25
 # A shard needs two file descriptors for each VM and for each host, and may have only 20,000.
-VMS_PER_SHARD = 4200
+# Each further shard costs a connection and a probe from every host.
+VMS_PER_SHARD = 5600
 
 
 def main() -> None:
