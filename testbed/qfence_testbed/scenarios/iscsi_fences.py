@@ -211,11 +211,9 @@ def _check_disk_on_slot_volume(testbed: Testbed) -> None:
     path.write_text(format_definition(testbed, "alias", "h1").replace(
         "/dev/vms/alias", "/dev/disk/by-id/dm-name-vms-slots"))
     testbed.run_qfence("vm", "apply", path)
-    wait_until(lambda: testbed.get_vms()["alias"]["state"] in ("error", "running"),
-               "the start of the VM alias has ended", 120)
-    if "is the slot_volume" not in (report := testbed.run_qfence("vm", "show", "alias")):
-        raise LabError(f"the disk on the slot volume was not refused: {report}")
-    testbed.run_qfence("vm", "disable", "alias")
+    wait_until(lambda: "is the slot_volume" in testbed.run_qfence("vm", "show", "alias"),
+               "the start of the VM alias is refused", 120)
+    testbed.run_qfence("vm", "disable", "alias", "--wait")
     testbed.run_qfence("vm", "remove", "alias")
 
 
