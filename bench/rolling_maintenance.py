@@ -59,9 +59,10 @@ class RollObserver:
             path.unlink()
             self.lab.inject("shutdown", hosts=[path.name])
             self.rebooting_hosts.add(path.name)
-        if off := [name for name in self.rebooting_hosts if not self.lab.hosts[name].get_processes()]:
-            self.lab.inject("restart", hosts=off)
-            self.rebooting_hosts -= set(off)
+        names = [name for name in self.rebooting_hosts if not self.lab.hosts[name].get_processes()]
+        if names:
+            self.lab.inject("restart", hosts=names)
+            self.rebooting_hosts -= set(names)
 
     def read_progress(self) -> None:
         batch = self.lab.get_json(f"/v1/events?after={self.revision}", via="witness")

@@ -121,12 +121,12 @@ class RollRunner {
   Status take_step() {
     stall_time_ = MonotonicTime::max();
     const Json& phase = roll_.at("phase");
-    if (phase == "servicing") {
-      const std::vector<ServicedHost> hosts = list_unserviced_hosts(roll_);
-      return hosts.empty() ? send_step("restore") : service_hosts(hosts);
+    if (phase == "pending") {
+      return send_step("drain");
     }
     if (phase != "restoring") {
-      return send_step(phase == "pending" ? "drain" : "service");
+      const std::vector<ServicedHost> hosts = list_unserviced_hosts(roll_);
+      return phase == "servicing" && hosts.empty() ? send_step("restore") : service_hosts(hosts);
     }
     if (has_reason(roll_, "unreturned")) {
       print_notice("warning: " + format_first_reason(roll_, "unreturned"));
@@ -137,6 +137,8 @@ class RollRunner {
 
   // Every command runs to its end, since an interrupted upgrade is worse than a finished one.
   Status service_hosts(const std::vector<ServicedHost>& hosts) {
+    QFENCE_RETURN_IF_ERROR(send_step("service"));
+    roll_["phase"] = "servicing";
     print_notice(fmt::format("running the command for {}", format_count(hosts.size(), "host")));
     Status first_error;
     run_host_commands(invocation_.get_string("--command"), hosts,

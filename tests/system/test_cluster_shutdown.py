@@ -19,7 +19,8 @@ def make_tiers():
 
 
 def list_revisions(lab, tier, event_name, after_revision):
-    return [event["revision"] for event in lab.get_json(f"/v1/events?after={after_revision}")["events"]
+    events = lab.get_json(f"/v1/events?after={after_revision}")["events"]
+    return [event["revision"] for event in events
             if event["event"] == event_name and (event["vm"] or "").startswith(tier)]
 
 

@@ -13,8 +13,9 @@ from qfence_lab.processes import get_program_path
 def make_fleet(rack_count=3, hosts_per_rack=2):
     """Only the VMs `fixed-*` cannot migrate."""
     common = {"memory_mib": 1024, "vcpus": 1, "initial_hosts": ["all"], "write_interval_ms": 100}
-    return make_small_fleet(rack_count, hosts_per_rack, witness=rack_count * hosts_per_rack % 2 == 0) | {"vms": [
-        {"name": "live", "count": 2 * rack_count * hosts_per_rack, "live_migration": True, **common},
+    host_count = rack_count * hosts_per_rack
+    return make_small_fleet(rack_count, hosts_per_rack, witness=host_count % 2 == 0) | {"vms": [
+        {"name": "live", "count": 2 * host_count, "live_migration": True, **common},
         {"name": "fixed", "count": 2, "live_migration": False, "boot_ms": 500, **common}]}
 
 
@@ -167,5 +168,5 @@ def test_roll_that_cannot_finish_or_has_bad_options_stores_nothing(start_lab):
             (["--resume", "--command", "true"], 1, "no roll is in progress"),
             (["--cancel"], 1, "no roll is in progress")):
         result = lab.run_cli("host", "roll", *arguments)
-        assert (result.returncode, expected_text in result.stderr) == (expected_status, True), result
+        assert result.returncode == expected_status and expected_text in result.stderr, result
         assert get_roll(lab) is None and not list_drained_hosts(lab)

@@ -58,7 +58,7 @@ StopGate::Starts& StopGate::get_starts() {
   if (starts_) {
     return *starts_;
   }
-  starts_.emplace();
+  starts_ = Starts{};
   const ClusterState& state = context_->state;
   const auto is_progressing = [&](const Vm& vm) {
     return !vm.is_overdue() && context_->is_reachable(*state.find_host(vm.get_assigned_host()));

@@ -62,6 +62,14 @@ bool is_out_of_service(const cluster_pb::Roll& roll, const Host& host) {
                    contains_host(roll.serviced_hosts(), host);
 }
 
+bool has_rebooted(const cluster_pb::Roll& roll, const Host& host) {
+  const auto index =
+      static_cast<int>(std::ranges::find(roll.serviced_hosts(), host.id.get_value()) -
+                       roll.serviced_hosts().begin());
+  return index < std::min(roll.serviced_hosts_size(), roll.reboot_revisions_size()) &&
+         host.joined_revision > LogIndex(roll.reboot_revisions(index));
+}
+
 std::optional<std::string> find_roll_failure(const ClusterState& state,
                                              const cluster_pb::Roll& roll) {
   for (const Host& host : state.get_hosts()) {

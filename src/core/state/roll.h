@@ -28,6 +28,9 @@ std::vector<const Host*> list_batch_hosts(const ClusterState& state, const clust
 // Whether the roll has permitted `host` to be down.
 bool is_out_of_service(const cluster_pb::Roll& roll, const Host& host);
 
+// Whether `host` is serviced, and has joined since that work began.
+bool has_rebooted(const cluster_pb::Roll& roll, const Host& host);
+
 // Describes a host that was revoked or undrained against the roll's plan; empty if there is none.
 std::optional<std::string> find_roll_failure(const ClusterState& state,
                                              const cluster_pb::Roll& roll);

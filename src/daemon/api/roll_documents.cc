@@ -36,6 +36,9 @@ class RollAssessment {
       failures.push_back(*failure);
     }
     add_hosts_in_service();
+    if (roll.phase() == Roll::SERVICING) {
+      add_unserviced_hosts();
+    }
     add_vms();
     if (roll.phase() == Roll::DRAINING || roll.phase() == Roll::SERVICING) {
       if (const Status status = check_majority_without_drained_hosts(state_, view.get_health());
@@ -93,11 +96,20 @@ class RollAssessment {
       const Host& host = *state_.find_host(id);
       std::string text = describe_absence(host);
       if (text.empty()) {
-        text = roll_.expects_reboot() && host.joined_revision < LogIndex(roll_.service_revision())
-                   ? "has not rebooted yet"
-                   : describe_host_fault(host);
+        text = roll_.expects_reboot() && !has_rebooted(roll_, host) ? "has not rebooted yet"
+                                                                    : describe_host_fault(host);
       }
       add_host_reason(host, text, waits);
+    }
+  }
+
+  // The Join after an earlier reboot must not count as the effect of the repeated work.
+  void add_unserviced_hosts() {
+    for (const HostId id : batch_) {
+      if (const Host& host = *state_.find_host(id);
+          roll_.expects_reboot() && !contains_host(roll_.serviced_hosts(), host)) {
+        add_host_reason(host, describe_absence(host), waits);
+      }
     }
   }
 

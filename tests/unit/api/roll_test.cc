@@ -49,6 +49,24 @@ TEST_F(ApiRollTest, MigrationThatEndsInARestartIsAFailureUntilTheResumption) {
   EXPECT_EQ(describe_roll(), "");
 }
 
+TEST_F(ApiRollTest, OnlyARebootAfterTheLatestAttemptCounts) {
+  request_json(api, "POST /v1/roll", R"({"by": "rack", "runner": "test", "reboot": true})");
+  take_step("drain");
+  take_step("service");
+  take_step("serviced", Json::array({"r1-h1"}));
+  model.fence_rack("r1");
+  model.join_host("r1-h1");
+  take_step("resume");
+  EXPECT_EQ(describe_roll(), "waits: host r1-h2 is fenced");
+  model.join_host("r1-h2");
+  take_step("service");
+  take_step("serviced", Json::array({"r1-h2"}));
+  EXPECT_EQ(describe_roll(), "waits: host r1-h2 has not rebooted yet");
+  model.fence_host("r1-h2");
+  model.join_host("r1-h2");
+  EXPECT_EQ(describe_roll(), "");
+}
+
 TEST_F(ApiRollTest, RestartedVmMustBecomeReady) {
   drain_first_host("boot_ms: 3600000 ready_timeout_ms: 5000");
   model.settle();

@@ -88,9 +88,7 @@ Status begin_service(const ClusterState& state, Roll& roll) {
   if (const Host* host = find_occupied_host(state, roll)) {
     return make_error(ErrorCode::kConflict, "host {} is not empty", host->get_name());
   }
-  if (roll.service_revision() == 0) {
-    roll.set_service_revision(state.get_revision().get_value());
-  }
+  roll.set_service_revision(state.get_revision().get_value());
   roll.set_phase(Roll::SERVICING);
   return {};
 }
@@ -104,6 +102,7 @@ Status record_service(const ClusterState& state, const ChangeRoll& command, Roll
     }
     if (is_unserviced(roll, **host)) {
       roll.add_serviced_hosts((*host)->id.get_value());
+      roll.add_reboot_revisions(roll.service_revision());
     }
   }
   return {};
@@ -155,6 +154,7 @@ void finish_batch(Transaction& transaction, Roll& roll) {
   roll.set_phase(Roll::PENDING);
   roll.clear_drained_hosts();
   roll.clear_serviced_hosts();
+  roll.clear_reboot_revisions();
   roll.clear_service_revision();
 }
 
@@ -170,6 +170,9 @@ Status resume_roll(Transaction& transaction, const ChangeRoll& command, Roll& ro
   }
   roll.set_runner(command.runner());
   roll.clear_stop_reason();
+  if (roll.service_revision() != 0) {
+    roll.set_service_revision(state.get_revision().get_value());
+  }
   accept_failures(state, roll);
   if (roll.phase() == Roll::DRAINING ||
       (roll.phase() == Roll::SERVICING && find_occupied_host(state, roll) != nullptr)) {
@@ -204,13 +207,14 @@ Status check_step(const ClusterState& state, const ChangeRoll& command, const Ro
   if (phase == phases.end()) {
     return {};
   }
-  if (roll.phase() != phase->second) {
+  const bool is_service = command.action() == ChangeRoll::SERVICE;
+  if (roll.phase() != phase->second && !(is_service && roll.phase() == Roll::SERVICING)) {
     return make_error(ErrorCode::kConflict, "action {} needs phase {}, but the roll is in phase {}",
                       ChangeRoll::Action_Name(command.action()), Roll::Phase_Name(phase->second),
                       Roll::Phase_Name(roll.phase()));
   }
   if (const auto failure = find_roll_failure(state, roll);
-      failure && roll.phase() != Roll::SERVICING) {
+      failure && (is_service || roll.phase() != Roll::SERVICING)) {
     return make_error(ErrorCode::kConflict, "{}", *failure);
   }
   return {};
