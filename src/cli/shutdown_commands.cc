@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/os/clock.h"
+#include "base/text.h"
 #include "cli/command_table.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
@@ -17,6 +19,25 @@ Result<Progress> probe_stop(Invocation& invocation) {
   }
   const std::size_t count = response->at("remaining_vm_count");
   return Progress{count == 0, format_count(count, "VM") + " left to stop"};
+}
+
+// A VM that has waited for its host counts as blocked until the plan that follows the wait.
+ProgressProbe make_start_probe(EnabledByName vms) {
+  return [probe_vms = make_inventory_probe(std::move(vms)), progress_time = read_monotonic_time()](
+             Invocation& invocation) mutable -> Result<Progress> {
+    const Result<Json> response = invocation.fetch_json({.target = "/v1/cluster/stop-vms"});
+    QFENCE_RETURN_IF_ERROR(response);
+    if (const std::vector<std::string> names = response->at("rejoining_hosts"); !names.empty()) {
+      progress_time = read_monotonic_time();
+      return Progress{false, "waiting for these hosts to join: " + format_names(names)};
+    }
+    Result<Progress> progress = probe_vms(invocation);
+    if (!progress && progress.error().code == ErrorCode::kConflict &&
+        read_monotonic_time() - progress_time < from_milliseconds(kQueueTimeoutMs)) {
+      return Progress{false, progress.error().message};
+    }
+    return progress;
+  };
 }
 
 Status stop_vms(Invocation& invocation) {
@@ -37,7 +58,7 @@ Status start_vms(Invocation& invocation) {
   };
   return execute_change(invocation, {.target = "/v1/cluster/start-vms",
                                      .description = "start the stopped VMs",
-                                     .probe = make_inventory_probe(std::move(vms)),
+                                     .probe = make_start_probe(std::move(vms)),
                                      .format_details = format_details});
 }
 

@@ -40,12 +40,10 @@ def test_stopped_vms_return_in_order_after_a_power_off(start_lab):
     lab.inject("shutdown", hosts=["all"])
     wait_until(lambda: not any(host.get_processes() for host in lab.hosts.values()))
     lab.inject("restart", hosts=["all"])
-    wait_until(lambda: all(host["state"] == "online" and host["incarnation"] == 2
-                           for host in lab.get_hosts("r1").values()))
-    assert {vm["state"] for vm in lab.get_vms().values()} == {"stopped"}
+    assert {vm["state"] for vm in lab.get_vms("r1").values()} == {"stopped"}
     assert "qfence cluster start-vms" in lab.run_cli("status").stdout
 
-    revision = lab.get_json("/v1/status")["revision"]
+    revision = lab.get_json("/v1/status", "r1")["revision"]
     result = lab.run_cli("cluster", "start-vms", "--wait-ready")
     assert result.returncode == 0 and "7 VMs to start" in result.stdout, result
     for tier, dependency in (("web", "app"), ("app", "db")):

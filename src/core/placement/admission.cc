@@ -53,6 +53,13 @@ std::optional<Outcome> predict_outcome(const ClusterState& state, const HostHeal
     return std::nullopt;
   }
   Outcome outcome{state, state};
+  if (state.are_vms_stopped()) {  // Their capacity is not free.
+    Command start;
+    start.mutable_start_vms();
+    outcome.before.apply_speculatively(std::move(start), health.get_time_ms(state));
+    settle_placements(outcome.before, health);
+    outcome.after = outcome.before;
+  }
   if (command.has_undrain_host()) {  // Only the return of the VMs is judged.
     Command without_return = command;
     without_return.mutable_undrain_host()->clear_restore();

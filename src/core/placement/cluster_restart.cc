@@ -26,7 +26,31 @@ bool has_unreported_datastore(const ClusterState& state, const Host& host) {
          });
 }
 
+// A host joins again at most a lease after the election.
+std::int64_t get_start_wait_end_ms(const ClusterState& state, const Vm& vm) {
+  return vm.queued_since_ms + state.get_settings().lease_ms() + get_rejoin_wait_ms(state);
+}
+
 }  // namespace
+
+std::set<HostId> collect_rejoining_hosts(const PlanContext& context) {
+  const ClusterState& state = context.state;
+  std::set<HostId> ids;
+  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
+    if (const Vm& vm = *state.find_vm(id);
+        vm.cause == VmCause::kClusterStarted && context.now_ms < get_start_wait_end_ms(state, vm)) {
+      ids.insert(vm.previous_host);
+    }
+  }
+  std::erase_if(ids, [&](HostId id) {
+    const Host* host = state.find_host(id);
+    return host == nullptr || host->is_drained || host->is_retired ||
+           !context.health.live_hosts.contains(id) ||
+           (context.is_reachable(*host) && !host->is_leaving &&
+            !context.health.lagging_hosts.contains(id) && !has_unreported_datastore(state, *host));
+  });
+  return ids;
+}
 
 std::int64_t get_rejoin_wait_ms(const ClusterState& state) {
   const std::int64_t lease_ms = state.get_settings().lease_ms();
@@ -114,6 +138,15 @@ std::optional<std::int64_t> ClusterRestart::get_wait_end_ms(const Vm& vm) const 
   if (context_.now_ms < state.get_data().restore_wait_end_ms &&
       (is_any_host_missing_ || !get_host_requirements(state, vm).datastores.empty())) {
     return state.get_data().restore_wait_end_ms;
+  }
+  if (vm.cause == VmCause::kClusterStarted && !context_.result.hints.ignores_start_waits &&
+      context_.now_ms < get_start_wait_end_ms(state, vm)) {
+    if (!is_any_host_rejoining_) {
+      is_any_host_rejoining_ = !collect_rejoining_hosts(context_).empty();
+    }
+    if (*is_any_host_rejoining_) {
+      return get_start_wait_end_ms(state, vm);
+    }
   }
   const std::int64_t end_ms =
       (vm.cause == VmCause::kHostFenced ? vm.queued_since_ms

@@ -10,6 +10,10 @@ namespace qfence {
 // How long a VM waits for the hosts that join after a restart of the cluster.
 std::int64_t get_rejoin_wait_ms(const ClusterState& state);
 
+// The previous hosts of VMs that StartVms has queued, if they are heard but have yet to join again.
+// All of those VMs wait for them, for a limited time, so that the first hosts do not take them all.
+std::set<HostId> collect_rejoining_hosts(const PlanContext& context);
+
 // Recognizes a blackout, a cold start or a restore: a failure that fewer than half of the hosts
 // outlived. Their hosts return in batches, and the first ones must not take every VM. The loss of a
 // host or a rack leaves a majority online, so it never counts. It refers to `context`.
@@ -36,6 +40,7 @@ class ClusterRestart {
   bool is_any_host_missing_ = false;
   bool is_any_host_joining_ = false;  // The same without HostHealth::absent_hosts.
   mutable std::optional<std::uint32_t> highest_missing_priority_;
+  mutable std::optional<bool> is_any_host_rejoining_;
 };
 
 }  // namespace qfence

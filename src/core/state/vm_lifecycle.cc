@@ -248,7 +248,7 @@ void keep_stopped_without_ha(Vm& vm) {
   const bool is_start_requested =
       vm.state == VmState::kStopping &&
       (vm.cause == VmCause::kRelocated || vm.cause == VmCause::kRestarted ||
-       vm.cause == VmCause::kEnabled);
+       vm.cause == VmCause::kEnabled || vm.cause == VmCause::kClusterStarted);
   vm.stays_stopped |= !vm.spec->ha() && !is_start_requested;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "core/placement/cluster_restart.h"
 #include "core/placement/queue.h"
 #include "core/placement/rebalancer.h"
 #include "core/state/rules/destinations.h"
@@ -109,9 +110,19 @@ HttpResponse render_stopped_vms(const ClusterView& view, const RouteCall& /*call
       names.push_back(vm.get_name());
     }
   }
-  return make_read_response(view, {{"stopped", state.are_vms_stopped()},
-                                   {"remaining_vm_count", remaining_count},
-                                   {"vms", std::move(names)}});
+  HostHealth health = view.get_health();
+  for (const Host& host : state.get_hosts()) {
+    if (!view.get_lease_report(host).is_unreachable) {
+      health.live_hosts.insert(host.id);
+    }
+  }
+  const std::set<HostId> hosts =
+      collect_rejoining_hosts({state, health, view.get_cluster_time_ms()});
+  return make_read_response(
+      view, {{"rejoining_hosts", view.list_host_names({hosts.begin(), hosts.end()})},
+             {"stopped", state.are_vms_stopped()},
+             {"remaining_vm_count", remaining_count},
+             {"vms", std::move(names)}});
 }
 
 HttpResponse render_roll_progress(const ClusterView& view, const RouteCall& /*call*/) {

@@ -162,6 +162,44 @@ TEST_F(PlannedMaintenanceTest, StartServesTheHighestPriorityFirstOnFewerHosts) {
   EXPECT_EQ(locate_vm("vm-1"), "queued");
 }
 
+TEST_F(PlannedMaintenanceTest, StartIncludesAVmWithoutHaWhoseHostIsFencedLater) {
+  start_vm("app", "r1-h1", 1024, "ha: false");
+  execute("stop_vms {}");
+  run_planner();
+  execute("start_vms {}");
+  fence_host("r1-h1");
+  settle();
+  EXPECT_EQ(get_vm("app").state, VmState::kRunning);
+}
+
+TEST_F(PlannedMaintenanceTest, StartWaitsForAHostThatRejoinsButNotForOneThatIsOff) {
+  start_vm("db", "r1-h1");
+  start_vm("app", "r2-h1");
+  execute("stop_vms {}");
+  settle();
+  fence_host("r1-h1");
+  fence_host("r2-h1");
+  get_health().live_hosts = {get_host("r1-h1").id};
+  execute("start_vms {}");
+  settle();
+  EXPECT_EQ(get_state().count_vms(VmState::kQueued), 2);
+  join_host("r1-h1");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
+  EXPECT_EQ(get_vm("app").state, VmState::kRunning);
+}
+
+TEST_F(PlannedMaintenanceTest, AdmissionControlCountsTheStoppedVms) {
+  for (const char* host : {"r1-h1", "r2-h1", "r3-h1", "r4-h1"}) {
+    start_vm(fmt::format("on-{}", host), host, 8192);
+  }
+  update_settings("admission_control: true");
+  execute("stop_vms {}");
+  settle();
+  EXPECT_THAT(check_command("apply_vms { vms { name: 'new' memory_mib: 8192 vcpus: 1 } }"),
+              HasSubstr("refused by admission control"));
+}
+
 TEST(ClusterStopTest, StartActivatesExactlyTheVmsThatWereActiveInAnyState) {
   for (std::uint64_t seed = 1; seed <= 100 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
