@@ -38,7 +38,13 @@ int main(int argument_count, char** arguments) try {
   CLI::App* recovery = app.add_subcommand("recovery", "Racks fenced in batches, judged by CBC");
   CLI::App* rebalancing =
       app.add_subcommand("rebalancing", "Moves after a rack has returned, against a lower bound");
-  for (CLI::App* command : {recovery, rebalancing}) {
+  CLI::App* migrations = app.add_subcommand(
+      "migrations", "Duration of a rack's drain, return and refill, against its links' limit");
+  migrations->add_option("--link-gbit-s", options.link_gbit_s, "Speeds of the hosts' links")
+      ->check(CLI::Range(1, 400))
+      ->capture_default_str();
+  migrations->add_flag("--fixed-limits", options.uses_fixed_limits, "Use the limits of 0.6.0");
+  for (CLI::App* command : {recovery, rebalancing, migrations}) {
     command->add_option("--full", options.fill_percents, "Utilizations before the loss, in percent")
         ->check(CLI::Range(1, 95))
         ->capture_default_str();
@@ -56,6 +62,8 @@ int main(int argument_count, char** arguments) try {
     qfence::measure_rebalancing(options);
   } else if (rules->parsed()) {
     qfence::measure_planning_time_with_rules(options);
+  } else if (migrations->parsed()) {
+    qfence::measure_migration_time(options);
   } else if (routes->parsed()) {
     qfence::measure_route_time(options);
   } else {

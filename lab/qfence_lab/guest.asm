@@ -6,7 +6,19 @@ org 0x7c00
     xor ax, ax
     mov ds, ax
     sti
+%ifndef FILLED_MIB
+%define FILLED_MIB 0
+%endif
+%if FILLED_MIB
+    mov es, ax
+fill_memory:
+    call fill_block
+    jnz fill_memory
+%endif
 write_next:
+%if FILLED_MIB
+    call fill_block
+%endif
     mov eax, [sector + 4]
     bswap eax
     inc eax
@@ -19,6 +31,29 @@ write_next:
     int 0x13
     hlt
     jmp write_next
+
+%if FILLED_MIB
+; Copies the BIOS to the next 64 KiB above the first MiB. Sets ZF after the last block.
+fill_block:
+    mov ax, [block]
+    mov [descriptors + 28], al
+    mov [descriptors + 31], ah
+    mov cx, 0x8000
+    mov si, descriptors
+    mov ah, 0x87                            ; BIOS block move
+    int 0x15
+    inc word [block]
+    cmp word [block], 16 * (FILLED_MIB - 1)
+    jne .done
+    mov word [block], 16
+.done:
+    ret
+
+block:
+    dw 16
+descriptors:
+    dq 0, 0, 0x0000930f0000ffff, 0x000093000000ffff, 0, 0
+%endif
 
 disk_address_packet:
     dw 16, 1, sector, 0

@@ -39,9 +39,11 @@ def make_domain_xml(name: str, disk: str = BLOCK_SERVICE_DISK) -> str:
 </domain>"""
 
 
-def write_guest_image(path: Path) -> None:
+def write_guest_image(path: Path, filled_memory_mib: int = 0) -> None:
+    """A guest with filled_memory_mib fills that much memory, and rewrites 1 MiB of it a second."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["nasm", "-o", path, Path(__file__).with_name("guest.asm")], check=True)
+    subprocess.run(["nasm", f"-DFILLED_MIB={filled_memory_mib}", "-o", path,
+                    Path(__file__).with_name("guest.asm")], check=True)
     with path.open("ab") as image:
         image.truncate(1 << 20)
 

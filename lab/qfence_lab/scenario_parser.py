@@ -29,7 +29,7 @@ SETTING_FIELDS = {
                     Field(parse_boolean, None)),
     **dict.fromkeys(["max_starts_per_host", "max_starts_per_cluster", "boot_window_ms",
                      "io_drain_ms", "migration_bandwidth_mib_s", "migration_timeout_ms",
-                     "max_migrations_per_host", "max_migrations_per_cluster",
+                     "max_migrations_per_host", "max_migrations_per_cluster", "failback_delay_ms",
                      "service_link_timeout_ms", "max_boots_per_datastore",
                      "recovery_objective_ms"],
                     Field(_parse_count, None)),

@@ -30,6 +30,9 @@ std::string format_host_notes(const Json& host) {
       notes.emplace_back(flag);
     }
   }
+  if (const Json probation_ms = host.value("probation_ms", Json()); !probation_ms.is_null()) {
+    notes.push_back("probation for " + format_duration(probation_ms));
+  }
   if (!host.at("storage_ok")) {
     notes.emplace_back("no storage");
   }

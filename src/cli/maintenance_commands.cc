@@ -242,6 +242,22 @@ Status undrain_hosts(Invocation& invocation) {
   return execute_change(invocation, change);
 }
 
+// Empty unless a move waits for a probation. A daemon of 0.6.0 omits wait_ms.
+std::string describe_probation_wait(const Json& moves) {
+  std::size_t count = 0;
+  std::int64_t longest_wait_ms = 0;
+  for (const Json& move : moves) {
+    const auto wait_ms = move.value<std::int64_t>("wait_ms", 0);
+    count += wait_ms > 0 ? 1 : 0;
+    longest_wait_ms = std::max(longest_wait_ms, wait_ms);
+  }
+  return count == 0 ? ""
+                    : fmt::format(
+                          "; {} must wait up to {} for hosts on probation after a fault, which "
+                          "`qfence host undrain` ends",
+                          format_count(count, "move"), format_duration(longest_wait_ms));
+}
+
 std::string format_rebalancing(const Json& preview) {
   const auto format_range = [&](const char* key) {
     return fmt::format("{}-{}%", format_value(preview.at(key).at("lowest_percent")),
@@ -254,24 +270,30 @@ std::string format_rebalancing(const Json& preview) {
         "moves only with --allow-restart.\n",
         format_range("utilization_before"));
   }
+  const Json migration_ms = preview.value("migration_ms", Json(0));
   return format_table(
              moves,
              {{"VM", "vm"},
               {"MEMORY", "memory_mib", format_memory},
+              {"PRIORITY",
+               [](const Json& move) { return format_value(move.value("priority", Json())); }},
               {"FROM", "from"},
               {"TO", "to"},
               {"HOW", [](const Json& move) { return move.at("live") ? "migrate" : "restart"; }},
               {"FOR", "reason"}}) +
-         fmt::format("{} (lower bound {}); the hosts go from {} to {} utilized\n",
+         fmt::format("{} (lower bound {}); the hosts go from {} to {} utilized{}{}\n",
                      format_count(moves.size(), "move"), format_value(preview.at("lower_bound")),
-                     format_range("utilization_before"), format_range("utilization_after"));
+                     format_range("utilization_before"), format_range("utilization_after"),
+                     migration_ms != 0 ? " in about " + format_duration(migration_ms) : "",
+                     describe_probation_wait(moves));
 }
 
 Result<Progress> probe_rebalancing(std::uint64_t revision, Invocation& invocation) {
   const Result<Json> response = invocation.fetch_json({.target = "/v1/cluster/rebalance"});
   QFENCE_RETURN_IF_ERROR(response);
   if (response->at("running")) {
-    return Progress{false, format_count(response->at("moves").size(), "move") + " left to start"};
+    return Progress{false, format_count(response->at("moves").size(), "move") + " left to start" +
+                               describe_probation_wait(response->at("moves"))};
   }
   const Result<Json> events =
       invocation.fetch_json({.target = fmt::format("/v1/events?after={}", revision)});

@@ -263,6 +263,12 @@ std::string format_status(const Json& status) {
                          : fmt::format(", or {} with storage", format_duration(network_ms)),
                      status.at("on_lease_loss") == "pause" ? "pauses" : "kills")});
   }
+  if (const Json probation = status.value("probation", Json()); !probation.is_null()) {
+    add_section("Failback",
+                {fmt::format("{} on probation after a fault; the last is eligible for moves in {}",
+                             format_count(probation.at("host_count").get<std::size_t>(), "host"),
+                             format_duration(probation.at("remaining_ms")))});
+  }
   if (status.contains("failover") && !status.at("arming").at("disarmed")) {
     add_section("Failover", summarize_failover(status.at("failover")));
   }

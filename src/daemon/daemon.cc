@@ -288,7 +288,8 @@ void Daemon::receive_runtime_output() {
   }
   if (output.hypervisor) {
     node_.handle_hypervisor_status({std::thread::hardware_concurrency(),
-                                    output.hypervisor->is_responsive, output.hypervisor->offers});
+                                    output.hypervisor->is_responsive, output.hypervisor->offers,
+                                    output.hypervisor->link_mbit_s});
   }
   if (output.status) {
     handle_watchdog_status(*output.status);

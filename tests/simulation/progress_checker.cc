@@ -1,6 +1,7 @@
 #include "simulation/progress_checker.h"
 
 #include "core/raft/quorum.h"
+#include "core/state/migration_limits.h"
 #include "simulation/violation.h"
 
 namespace qfence {
@@ -130,20 +131,27 @@ bool is_settled(const ClusterState& state, const Vm& vm, const WriteChecker& wri
 
 // True if a queued migration could begin without exceeding the limits that the operator has set.
 bool has_idle_migration(const ClusterState& state) {
-  std::map<HostId, std::size_t> counts;
+  std::map<HostId, std::size_t> outgoing_counts;
+  std::map<HostId, std::size_t> incoming_counts;
   std::size_t total_count = 0;
   for (const Vm& vm : state.get_vms()) {
     if (vm.state == VmState::kMigrating && vm.migration_phase != MigrationPhase::kQueued) {
-      ++counts[vm.host];
+      ++outgoing_counts[vm.host];
+      ++incoming_counts[vm.target_host];
       ++total_count;
     }
   }
   const cluster_pb::Settings& settings = state.get_settings();
   return total_count < std::max(1U, settings.max_migrations_per_cluster()) &&
-         std::ranges::any_of(state.get_vms(), [&](const Vm& vm) {
-           return vm.migration_phase == MigrationPhase::kQueued &&
-                  counts[vm.host] < settings.max_migrations_per_host();
-         });
+         std::ranges::any_of(
+             state.get_vms(),
+             [&](const Vm& vm) {
+               return vm.migration_phase == MigrationPhase::kQueued &&
+                      outgoing_counts[vm.host] <
+                          get_migration_slot_count(state, *state.find_host(vm.host)) &&
+                      incoming_counts[vm.target_host] <
+                          get_migration_slot_count(state, *state.find_host(vm.target_host));
+             });
 }
 
 // Tells a rebalancing or a queue of migrations, which move one VM after the other, from a VM that

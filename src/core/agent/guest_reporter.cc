@@ -60,10 +60,11 @@ SupervisorDirectives make_directives(const ClusterState& state, const Host& host
 
 GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const Vm& vm,
                             const std::optional<InstanceReport>& report, bool is_boot_throttled,
-                            const ImageProgress& images) {
+                            const ImageProgress& images, const MigrationPace& pace) {
   GuestUpdate update;
   if (!vm.spec->libvirt_xml().empty()) {
     update.directives = make_directives(state, host, vm);
+    update.directives.set_migration_rate_mib_s(pace.rate_mib_s);
   } else if (is_boot_throttled == get_guest_status(vm).condition().is_boot_throttled()) {
     return update;
   }
@@ -81,6 +82,7 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
   *guest.mutable_condition() = is_stopped ? stored_condition : status.condition();
   guest.mutable_condition()->set_device_sequence(stored_condition.device_sequence());
   guest.mutable_condition()->set_is_boot_throttled(is_boot_throttled);
+  guest.mutable_condition()->set_is_migration_congested(pace.is_congested);
   // Its commit shows the supervisor's request that this host's state is current.
   if (state.has_feature_version(3)) {
     guest.mutable_condition()->set_request_id(is_stopped || status.requests().empty()

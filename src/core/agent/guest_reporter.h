@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/agent/image_agent.h"
+#include "core/agent/migration_pacer.h"
 #include "core/agent/supervisor_messages.h"
 #include "core/state/cluster_state.h"
 
@@ -18,6 +19,7 @@ struct GuestUpdate {
 // `report` is the latest one of the instance of `vm` on `host`, if there is one.
 GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const Vm& vm,
                             const std::optional<InstanceReport>& report,
-                            bool is_boot_throttled = false, const ImageProgress& images = {});
+                            bool is_boot_throttled = false, const ImageProgress& images = {},
+                            const MigrationPace& pace = {});
 
 }  // namespace qfence

@@ -75,6 +75,12 @@ void HostAgent::handle_cpu_sample(const CpuSample& sample, MonotonicTime now) {
   }
 }
 
+void HostAgent::handle_path_samples(const std::vector<PathSample>& samples) {
+  if (migration_pacer_.handle_samples(samples)) {
+    schedule_update();
+  }
+}
+
 void HostAgent::request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch) {
   vm_agent_.request_withdrawal(vm, epoch, ends_stalled_launch);
   schedule_update();
@@ -155,6 +161,9 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
   // elsewhere only after this host's deadline.
   const bool runs_guests = is_bound_to(*host) && host->state == HostState::kOnline &&
                            watchdog_.phase != WatchdogPhase::kFrozen;
+  vm_agent_.set_migration_paces(
+      migration_pacer_.update_paces(state, runs_guests ? host : nullptr,
+                                    std::bind_front(&VmAgent::find_report, &vm_agent_), now));
   if (runs_guests) {
     if (stops_guests_) {
       vm_agent_.abandon_guests();
@@ -253,15 +262,17 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
     identify_host(commands.emplace_back().mutable_report_storage(), host)
         .set_is_reachable(has_storage_);
   }
+  const std::uint32_t link_mbit_s = state.has_feature_version(3) ? hypervisor_.link_mbit_s : 0;
   const bool has_new_version =
       state.has_feature_version(3) &&
       (*host.daemon_version != QFENCE_VERSION || *host.watchdog_version != watchdog_.version);
-  if (is_online &&
-      (host.is_hypervisor_unresponsive == hypervisor_.is_responsive || has_new_version ||
-       (*host.offers != hypervisor_.offers &&
-        *host.offers != merge_local_offers(state, host.id, hypervisor_.offers)))) {
+  if (is_online && (host.is_hypervisor_unresponsive == hypervisor_.is_responsive ||
+                    has_new_version || host.link_mbit_s != link_mbit_s ||
+                    (*host.offers != hypervisor_.offers &&
+                     *host.offers != merge_local_offers(state, host.id, hypervisor_.offers)))) {
     auto& report = identify_host(commands.emplace_back().mutable_report_hypervisor(), host);
     report.set_is_responsive(hypervisor_.is_responsive);
+    report.set_link_mbit_s(link_mbit_s);
     report.mutable_offers()->Assign(hypervisor_.offers.begin(), hypervisor_.offers.end());
     add_versions(report);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/agent/boot_agent.h"
+#include "core/agent/migration_pacer.h"
 #include "core/agent/readiness_agent.h"
 #include "core/agent/short_lease_agent.h"
 #include "core/agent/vm_agent.h"
@@ -18,6 +19,7 @@ struct HypervisorStatus {
   std::size_t core_count = 0;
   bool is_responsive = true;
   std::vector<std::string> offers;  // A result of normalize_offers().
+  std::uint32_t link_mbit_s = 0;
 };
 
 struct HostAgentOutput {
@@ -46,6 +48,7 @@ class HostAgent {
   void handle_boot_decision(const boot_pb::Decision& decision, MonotonicTime now);
   void handle_hypervisor_status(const HypervisorStatus& status);
   void handle_cpu_sample(const CpuSample& sample, MonotonicTime now);
+  void handle_path_samples(const std::vector<PathSample>& samples);
   void request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch);
   void handle_applied_entry(const ClusterState& state, const ApplyResult& result);
   // Also for an installed snapshot: evaluates everything again, and resends at once.
@@ -64,6 +67,7 @@ class HostAgent {
   LaunchStatus get_launch_status(MonotonicTime now) const {
     return vm_agent_.get_launch_status(now);
   }
+  std::vector<HostId> list_migration_targets() const { return migration_pacer_.list_targets(); }
   bool is_shutting_down() const { return is_shutting_down_; }
 
  private:
@@ -85,6 +89,7 @@ class HostAgent {
   DatastoreAgent datastore_agent_;
   ReadinessAgent readiness_agent_;
   BootAgent boot_agent_;
+  MigrationPacer migration_pacer_;
   ShortLeaseAgent short_lease_agent_;
   bool has_storage_ = true;
   bool is_shutting_down_ = false;

@@ -12,6 +12,7 @@
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/guests/migration_abort.h"
+#include "core/state/migration_limits.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
@@ -43,6 +44,10 @@ std::shared_ptr<const cluster_pb::VmSpec> copy_spec(const Vm& vm) {
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
                              const DesiredInstance& desired) {
   const Host* peer = state.find_host(desired.migration_peer);
+  // The supervisor of a guest that 0.6.0 has started keeps this rate; a later one is paced.
+  const bool is_rate_automatic = desired.goal == InstanceGoal::kSend &&
+                                 state.has_feature_version(3) &&
+                                 desired.migration_bandwidth_mib_s == 0;
   return {.vm = vm.id,
           .epoch = desired.epoch,
           .incarnation = host.incarnation,
@@ -52,7 +57,8 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .migration_address = desired.migration_address,
           .target_host_name = peer != nullptr ? peer->get_name() : "",
           .target_epoch = desired.migration_epoch,
-          .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
+          .migration_bandwidth_mib_s =
+              is_rate_automatic ? kFixedMigrationMibPerSecond : desired.migration_bandwidth_mib_s,
           .opened_exports = list_opened_exports(state, vm),
           .conflicting_exports = list_foreign_exports(state, vm)};
 }
@@ -105,10 +111,11 @@ class VmAgent::Reconciliation {
   }
 
   // Returns whether the state has yet to learn something about the guest.
-  bool report_guest(const Vm& vm, const ImageProgress& images, Instance& instance) {
+  bool report_guest(const Vm& vm, const ImageProgress& images, const MigrationPace& pace,
+                    Instance& instance) {
     GuestUpdate update =
         reconcile_guest(state_, host_, vm, instance.report,
-                        instance.boot && instance.boot->is_reported_as_throttled, images);
+                        instance.boot && instance.boot->is_reported_as_throttled, images, pace);
     instance.directives = std::move(update.directives);
     if (update.command) {
       output_.reports.push_back(std::move(*update.command));
@@ -439,7 +446,8 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
       return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
                                         datastore);
     });
-    const bool has_guest_report = pass.report_guest(vm, image_progress_[id], *instance);
+    const bool has_guest_report =
+        pass.report_guest(vm, image_progress_[id], migration_paces_[id], *instance);
     // An adopted or released domain belongs to plain libvirt.
     const bool is_abandoned =
         instance->is_abandoned && !desired->is_adoption && !is_being_released(vm);

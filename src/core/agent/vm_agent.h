@@ -9,6 +9,7 @@
 #include "core/agent/image_agent.h"
 #include "core/agent/instance_command.h"
 #include "core/agent/launch_pacer.h"
+#include "core/agent/migration_pacer.h"
 #include "core/agent/supervisor_messages.h"
 #include "core/state/cluster_state.h"
 
@@ -62,6 +63,9 @@ class VmAgent {
   // No launch or migration target of these VMs begins.
   void set_deferred_vms(std::set<VmId> ids) { deferred_vms_ = std::move(ids); }
   void set_boot_directives(const BootDirectives& directives);
+  void set_migration_paces(std::map<VmId, MigrationPace> paces) {
+    migration_paces_ = std::move(paces);
+  }
   void set_image_progress(std::map<VmId, ImageProgress> progress) {
     image_progress_ = std::move(progress);
   }
@@ -111,6 +115,7 @@ class VmAgent {
   std::vector<DatastoreId> lost_claims_;
   std::set<VmId> deferred_vms_;
   std::map<VmId, ImageProgress> image_progress_;
+  std::map<VmId, MigrationPace> migration_paces_;
   LaunchPacer pacer_;
   std::vector<VmId> waiting_vms_;  // They wait for a launch slot, in this order.
 };

@@ -102,9 +102,10 @@ void Controller::append_entries(const ClusterState& applied,
   if (is_report_new) {
     const HostHealth previous_health = health_.get_health();
     const bool was_waiting = health_.awaits_service_link_reports();
-    const std::set<HostId> testing_hosts = health_.get_hosts_testing_service_link();
+    const std::set<HostId> unconfirmed_hosts = health_.get_unconfirmed_hosts();
     health_.handle_report(applied, *report);
-    if (health_.get_hosts_testing_service_link() != testing_hosts ||
+    std::ranges::move(health_.take_reconnections(), std::back_inserter(reports_));
+    if (health_.get_unconfirmed_hosts() != unconfirmed_hosts ||
         health_.get_health() != previous_health || was_waiting) {
       planner_.schedule_plan();
     }

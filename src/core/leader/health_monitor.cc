@@ -12,6 +12,7 @@ namespace {
 
 // At least four renewal intervals, each of which carries a host's health.
 constexpr Duration kMaxHealthWait = 4s;
+constexpr Duration kReconnectionDelay = 5s;
 
 // A new leader can commit a Join whose watchdog no longer exists. That incarnation starts no VM.
 bool has_other_watchdog(const ClusterState& state, HostId id, const LeaseHostReport& report) {
@@ -87,18 +88,50 @@ void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& 
   }
   update_absent_hosts(report);
   update_service_link_tests(report);
+  update_disconnected_hosts(state, report, reachable_count);
   update_storage_verdicts(state, report.time);
+}
+
+// A fault does not count if it begins during a drain, or if most hosts share it.
+void HealthMonitor::update_disconnected_hosts(const ClusterState& state, const LeaseReport& report,
+                                              std::size_t reachable_count) {
+  const auto previous = std::exchange(disconnections_, {});
+  for (const Host& host : state.get_hosts()) {
+    const std::pair key(host.id, host.incarnation);
+    const auto entry = previous.find(key);
+    if (host.state != HostState::kOnline || !state.has_feature_version(3)) {
+      continue;
+    }
+    if (health_.unreachable_hosts.contains(host.id) ||
+        health_.hosts_without_service_link.contains(host.id)) {
+      disconnections_[key] = {
+          report.time, (entry == previous.end() || entry->second.is_host_fault) &&
+                           !host.is_drained && health_.unreachable_hosts.size() < reachable_count};
+    } else if (entry != previous.end() && entry->second.is_host_fault && !host.spec->is_witness()) {
+      // It may yet be revoked, and an entry in flight would delay that Revoke by a round trip.
+      if (const LeaseHostReport& health = report.hosts.at(host.id.get_value());
+          report.time < entry->second.last_time + kReconnectionDelay || health.lacks_lease ||
+          health.pending_join_token != 0) {
+        disconnections_.insert(*entry);
+        unconfirmed_hosts_.insert(host.id);
+        continue;
+      }
+      auto& command = *reconnections_.emplace_back().mutable_report_reconnection();
+      command.set_host(host.id.get_value());
+      command.set_incarnation(host.incarnation.get_value());
+    }
+  }
 }
 
 void HealthMonitor::update_service_link_tests(const LeaseReport& report) {
   constexpr Duration kMaxTestDuration = 8s;
-  hosts_testing_service_link_.clear();
+  unconfirmed_hosts_.clear();
   for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
     if (!report.hosts[host.get_value()].is_service_link_unknown) {
       link_test_start_times_.erase(host);
     } else if (report.time < link_test_start_times_.try_emplace(host, report.time).first->second +
                                  kMaxTestDuration) {
-      hosts_testing_service_link_.insert(host);
+      unconfirmed_hosts_.insert(host);
     }
   }
 }

@@ -24,14 +24,19 @@ class HealthMonitor {
   // the first view after its daemon's start, or the health that aggregated rounds send to the
   // leader.
   bool awaits_service_link_reports() const { return awaits_service_link_reports_; }
-  // Their service link is unknown, but not for longer than a starting daemon needs to test it.
-  const std::set<HostId>& get_hosts_testing_service_link() const {
-    return hosts_testing_service_link_;
+  // Their service link is unknown, but not for longer than a starting daemon needs to test it; or
+  // they are heard again, and their ReportReconnection is not due yet.
+  const std::set<HostId>& get_unconfirmed_hosts() const { return unconfirmed_hosts_; }
+  // A ReportReconnection for each host that has regained its network since the previous call.
+  std::vector<cluster_pb::Command> take_reconnections() {
+    return std::exchange(reconnections_, {});
   }
 
  private:
   // The revision that every healthy host has applied at report.time.
   LogIndex update_due_revision(const ClusterState& state, const LeaseReport& report);
+  void update_disconnected_hosts(const ClusterState& state, const LeaseReport& report,
+                                 std::size_t reachable_count);
   void update_absent_hosts(const LeaseReport& report);
   void update_service_link_tests(const LeaseReport& report);
   void update_storage_verdicts(const ClusterState& state, MonotonicTime now);
@@ -40,7 +45,14 @@ class HealthMonitor {
   std::map<HostId, MonotonicTime> silence_start_times_;
   std::map<HostId, MonotonicTime> storage_verdict_times_;
   std::map<HostId, MonotonicTime> link_test_start_times_;
-  std::set<HostId> hosts_testing_service_link_;
+  std::set<HostId> unconfirmed_hosts_;
+  // The incarnations whose loss of their network has yet to be reported.
+  struct Disconnection {
+    MonotonicTime last_time;
+    bool is_host_fault = true;
+  };
+  std::map<std::pair<HostId, Incarnation>, Disconnection> disconnections_;
+  std::vector<cluster_pb::Command> reconnections_;
   bool has_cluster_wide_fault_ = false;
   MonotonicTime first_report_time_ = MonotonicTime::max();
   bool awaits_service_link_reports_ = false;

@@ -93,7 +93,7 @@ void PlanScheduler::start_plan(const LeaderTimes& times) {
   hints_.launch_intervals = state.count_vms(VmState::kQueued) > 0
                                 ? launch_monitor_.get_launch_intervals()
                                 : LaunchIntervals();
-  hints_.hosts_testing_service_link = health_.get_hosts_testing_service_link();
+  hints_.unconfirmed_hosts = health_.get_unconfirmed_hosts();
   hints_.avoids_search = true;
   if (fits_in_step()) {
     if (Plan plan = compute_plan(state, health_.get_health(), times.cluster_time_ms, hints_);

@@ -4,6 +4,7 @@
 #include "base/links.h"
 #include "core/lease/aggregation/aggregation.h"
 #include "core/lease/aggregation/round_codec.h"
+#include "core/lease/path_prober.h"
 #include "core/lease/renewal_sender.h"
 #include "core/lease/report_publisher.h"
 #include "core/lease/voter_reporter.h"
@@ -47,6 +48,7 @@ class LeaseEngine::Implementation {
     peers_.handle_view(*previous, now);
     sender_.handle_view(*previous, now);
     aggregation_.handle_view();
+    prober_.handle_view();
     publisher_.handle_view(now);
     record_view();
   }
@@ -102,6 +104,9 @@ class LeaseEngine::Implementation {
       reporter_.run_timers(now);
       send_due_stall_heartbeat(now);
     } while (!context_.loopback.empty());
+    if (prober_.run_timers(now)) {
+      publisher_.set_path_samples(prober_.list_samples());
+    }
     output.has_record_changed =
         std::exchange(context_.has_record_changed, false) || has_sent_renewal;
     context_.record.scalars.update_time = now;
@@ -116,7 +121,7 @@ class LeaseEngine::Implementation {
     }
     return std::min(
         {sender_.get_next_wakeup(), aggregation_.get_next_wakeup(), reporter_.get_next_wakeup(),
-         publisher_.get_next_wakeup(),
+         publisher_.get_next_wakeup(), prober_.get_next_wakeup(),
          context_.view->sends_stall_heartbeats ? stall_heartbeat_time_ : kDistantFuture});
   }
 
@@ -186,6 +191,10 @@ class LeaseEngine::Implementation {
                                                                        now);
       case lease_pb::Datagram::kStallHeartbeat:
         return publisher_.handle_stall_heartbeat(from, now);
+      case lease_pb::Datagram::kPathProbe:
+        return prober_.handle_probe(from, datagram.path_probe());
+      case lease_pb::Datagram::kPathProbeReply:
+        return prober_.handle_reply(from, datagram.path_probe_reply(), now);
       case lease_pb::Datagram::BODY_NOT_SET:
         return;
     }
@@ -280,6 +289,7 @@ class LeaseEngine::Implementation {
   Aggregation aggregation_{context_, peers_, grantor_, holder_, contact_};
   RenewalSender sender_{context_, holder_, contact_, peers_, aggregation_};
   VoterReporter reporter_{context_, grantor_};
+  PathProber prober_{context_};
   LeaseReportPublisher publisher_{context_, contact_, peers_, holder_, grantor_};
 };
 

@@ -74,6 +74,17 @@ struct StallHeartbeat {
   MonotonicTime receive_time;
 };
 
+// The round trips to one of LeaseView::probed_hosts in a window of about 500 ms. It has at least
+// one.
+struct PathSample {
+  HostId host;
+  MonotonicTime end_time;
+  std::size_t timely_count = 0;
+  std::size_t late_count = 0;  // Lost, or far slower than on the idle path.
+
+  bool operator==(const PathSample&) const = default;
+};
+
 // The lease engine's observations. Level-triggered: each report replaces the previous one.
 struct LeaseReport {
   MonotonicTime time;
@@ -87,6 +98,7 @@ struct LeaseReport {
   std::uint64_t sole_lease_generation = 0;
   std::vector<LeaseHostReport> hosts;  // Indexed by HostId; may lack a host that was just added.
   StallHeartbeat stall_heartbeat;      // The latest one.
+  std::vector<PathSample> path_samples;
 
   // Set on the leader only. An entry stays until the view shows the incarnation revoked or fenced.
   std::vector<RevocableIncarnation> revocable;  // A majority knows of no usable lease.

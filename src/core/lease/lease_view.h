@@ -78,6 +78,7 @@ struct LeaseView {
   Duration service_link_timeout{};
   Term term;                            // Raft's current term.
   bool sends_stall_heartbeats = false;  // This host leads, and its StallNotice is active.
+  std::vector<HostId> probed_hosts;     // The targets of this host's migrations.
 
   LeaseHostView get_host(HostId host) const {
     return host.get_value() < hosts.size() ? hosts[host.get_value()] : LeaseHostView{};

@@ -71,7 +71,7 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::take_report(bool has_se
   const bool have_decisions_changed = update_decisions(now);
   const bool had_quorum =
       std::exchange(has_quorum_, now < contact_.get_progress_time() + get_contact_timeout());
-  if (!std::exchange(is_stall_heartbeat_new_, false) && !is_periodic && !have_decisions_changed &&
+  if (!std::exchange(is_report_due_, false) && !is_periodic && !have_decisions_changed &&
       had_quorum == has_quorum_ && now < get_return_report_time()) {
     return nullptr;
   }
@@ -111,6 +111,7 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicT
           prover_.get_older_lease_expiry() + kFenceMargin < now ? view.committed.generation : 0,
       .hosts = std::vector<LeaseHostReport>(view.hosts.size()),
       .stall_heartbeat = stall_heartbeat_,
+      .path_samples = path_samples_,
       .revocable = revocable_,
       .fenceable = fenceable_,
       .silent = silent_,

@@ -20,7 +20,11 @@ class LeaseReportPublisher {
   void handle_voter_report(HostId voter, const lease_pb::VoterReport& report, MonotonicTime now);
   void handle_stall_heartbeat(HostId leader, MonotonicTime now) {
     stall_heartbeat_ = {leader, now};
-    is_stall_heartbeat_new_ = true;
+    is_report_due_ = true;
+  }
+  void set_path_samples(std::vector<PathSample> samples) {
+    path_samples_ = std::move(samples);
+    is_report_due_ = true;
   }
   // Null if no report is due. Periodic reports accompany a renewal, so they need no extra wakeup.
   std::shared_ptr<const LeaseReport> take_report(bool has_sent_renewal, MonotonicTime now);
@@ -49,7 +53,8 @@ class LeaseReportPublisher {
   std::vector<FenceableIncarnation> fenceable_;
   std::vector<SilentIncarnation> silent_;
   StallHeartbeat stall_heartbeat_;
-  bool is_stall_heartbeat_new_ = false;
+  std::vector<PathSample> path_samples_;
+  bool is_report_due_ = false;
   bool has_quorum_ = false;
   std::uint64_t reported_return_count_ = 0;
   MonotonicTime report_time_ = kDistantPast;

@@ -99,7 +99,8 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
                         state.get_settings().service_links().end()},
       .service_link_timeout = from_milliseconds(state.get_settings().service_link_timeout_ms()),
       .term = raft_.get_term(),
-      .sends_stall_heartbeats = sends_stall_heartbeats_};
+      .sends_stall_heartbeats = sends_stall_heartbeats_,
+      .probed_hosts = probed_hosts_};
   view.longest_lease = std::max({view.committed.lease, view.latest.lease,
                                  from_milliseconds(state.get_data().metadata->longest_lease_ms)});
   add_hosts(state, view);

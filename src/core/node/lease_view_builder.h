@@ -19,6 +19,9 @@ class LeaseViewBuilder {
   void set_sends_stall_heartbeats(bool sends_heartbeats) {
     is_outdated_ |= std::exchange(sends_stall_heartbeats_, sends_heartbeats) != sends_heartbeats;
   }
+  void set_probed_hosts(const std::vector<HostId>& hosts) {
+    is_outdated_ |= std::exchange(probed_hosts_, hosts) != hosts;
+  }
   // Returns null if the view is unchanged.
   std::shared_ptr<const LeaseView> take_view(const ClusterState& state,
                                              const WatchdogStatus& watchdog);
@@ -52,6 +55,7 @@ class LeaseViewBuilder {
   LogPosition scanned_stored_entry_;
   bool is_outdated_ = true;
   bool sends_stall_heartbeats_ = false;
+  std::vector<HostId> probed_hosts_;
   bool awaits_durability_ = false;
   LogIndex durable_commit_index_;
   LogIndex applied_index_;

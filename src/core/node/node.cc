@@ -169,6 +169,7 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
   view_builder_.set_sends_stall_heartbeats(
       controller_ && controller_->get_request_queue().get_stall_notice().is_active());
+  view_builder_.set_probed_hosts(agent_.list_migration_targets());
   output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
   output.messages = rack_router_.take_messages(now);
   output.tasks = tasks_.take_tasks();
@@ -426,6 +427,7 @@ void Node::transfer_leadership_if_ineligible(MonotonicTime now) {
 
 void Node::handle_lease_report(std::shared_ptr<const LeaseReport> report) {
   report_ = std::move(report);
+  agent_.handle_path_samples(report_->path_samples);
   raft_.set_expected_stall(get_expected_stall(report_->time));
   if (report_->reached_voter_count >= report_->needed_voter_count || !controller_) {
     majority_time_ = report_->time;

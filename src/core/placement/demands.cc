@@ -7,6 +7,7 @@
 #include "core/placement/dependencies.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/probation.h"
 #include "core/state/rules/destinations.h"
 
 namespace qfence {
@@ -86,13 +87,14 @@ void gather_blocked_group(const PlanContext& context, std::vector<Demand>& deman
 
 // The VMs that a drain moved, once `undrain --restore` has made their host usable. An affinity
 // group returns whole, and only while all of it runs.
-void add_returning_demands(const PlanContext& context, std::vector<Demand>& demands) {
+void add_returning_demands(PlanContext& context, std::vector<Demand>& demands) {
   const ClusterState& state = context.state;
   std::set<VmId> groups;
   for (const VmId id : state.get_data().drained_vm_ids.list_ids()) {
     const Vm& vm = *state.find_vm(id);
     const Host* home = state.find_host(vm.drained_from);
     if (home == nullptr || home->is_drained || !context.is_usable(*home) ||
+        !context.check_or_await_time(get_probation_end_ms(state, *home)) ||
         !groups.insert(state.get_rule_set().get_group_representative(id)).second) {
       continue;
     }

@@ -35,6 +35,7 @@ struct FailureDomain {
 
 // By host id. 0 is an ideal host, and a lower penalty outweighs load and starts.
 using PenaltyTable = std::vector<int>;
+inline constexpr int kProbationPenalty = 1;
 inline constexpr int kUnmetPreferencePenalty = 1 << 10;
 inline constexpr int kAvoidedHostPenalty = 1 << 24;
 inline constexpr int kQuarantinePenalty = 1 << 25;

@@ -3,6 +3,7 @@
 #include "base/instrumentation.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/migration_limits.h"
 #include "core/state/rules/constraints.h"
 
 namespace qfence {
@@ -83,9 +84,17 @@ std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm
 Mover::Mover(PlanContext& context) : context_(&context) {
   for (const VmId id : context.state.list_vm_ids(VmState::kMigrating)) {
     if (const Vm& vm = *context.state.find_vm(id); vm.migration_phase != MigrationPhase::kQueued) {
-      ++migration_counts_[vm.host];
+      take_slots(vm, vm.target_host, vm.cause == VmCause::kDefragmented);
       ++move_count_;
       evacuation_count_ += is_evacuated(vm) ? 1 : 0;
+    }
+  }
+  // A target keeps its slot until it has resumed.
+  for (const VmId id : context.state.list_vm_ids(VmState::kStarting)) {
+    if (const Vm& vm = *context.state.find_vm(id); vm.origin == InstanceOrigin::kMigration &&
+                                                   vm.cause != VmCause::kMigrationAborted &&
+                                                   !vm.is_overdue()) {
+      ++incoming_loads_[vm.host].migration_count;
     }
   }
   // A VM that an optional move restarts counts until it runs again.
@@ -103,9 +112,29 @@ bool Mover::is_cluster_at_limit(PlanAction::Purpose purpose) const {
          move_count_ - (purpose == PlanAction::DEFRAGMENTATION ? evacuation_count_ : 0) >= limit;
 }
 
-bool Mover::is_host_at_limit(HostId source) {
-  return !context_->result.hints.ignores_migration_limits &&
-         migration_counts_[source] >= context_->state.get_settings().max_migrations_per_host();
+// Unless the limit is explicit, the migrations that make room for a queued VM have their own slots.
+bool Mover::has_free_slot(const Host& host, const LinkLoad& load, bool is_defragmentation) const {
+  const std::size_t slot_count = get_migration_slot_count(context_->state, host);
+  if (context_->state.get_settings().max_migrations_per_host() != 0) {
+    return load.migration_count < slot_count;
+  }
+  return (is_defragmentation ? load.defragmentation_count : load.migration_count) <
+         (load.is_congested ? kMinMigrationSlotCount : slot_count);
+}
+
+bool Mover::has_free_slots(const Vm& vm, const Host& destination, bool is_defragmentation) {
+  return context_->result.hints.ignores_migration_limits ||
+         (has_free_slot(*context_->state.find_host(vm.host), outgoing_loads_[vm.host],
+                        is_defragmentation) &&
+          has_free_slot(destination, incoming_loads_[destination.id], is_defragmentation));
+}
+
+void Mover::take_slots(const Vm& vm, HostId destination, bool is_defragmentation) {
+  for (LinkLoad* load : {&outgoing_loads_[vm.host], &incoming_loads_[destination]}) {
+    ++load->migration_count;
+    load->defragmentation_count += is_defragmentation ? 1 : 0;
+    load->is_congested |= get_guest_status(vm).condition().is_migration_congested();
+  }
 }
 
 void Mover::begin_queued_migrations() {
@@ -138,13 +167,14 @@ void Mover::advance_queued_migration(const Vm& vm) {
       context_->health.service_handover_hosts.contains(vm.host) || !target.accepts_vms() ||
       !has_datastores(state, vm, target.id)) {
     context_->add_action(PlanAction::ABORT_MIGRATION, vm);
-  } else if (context_->is_usable(target) && !is_host_at_limit(vm.host) &&
+  } else if (context_->is_usable(target) &&
+             has_free_slots(vm, target, vm.cause == VmCause::kDefragmented) &&
              (is_evacuated(vm) || move_count_ == 0 ||
               !is_cluster_at_limit(vm.cause == VmCause::kDefragmented ? PlanAction::DEFRAGMENTATION
                                                                       : PlanAction::REBALANCING))) {
     QFENCE_PROBE("queued_migration_begun");
     context_->add_action(PlanAction::BEGIN_MIGRATION, vm);
-    ++migration_counts_[vm.host];
+    take_slots(vm, target.id, vm.cause == VmCause::kDefragmented);
     ++move_count_;
     evacuation_count_ += is_evacuated(vm) ? 1 : 0;
   }
@@ -159,14 +189,15 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
   const auto is_live = [&](const Vm& vm) {
     return !is_handover && should_migrate_live(*context_, vm, *state.find_host(vm.host));
   };
+  const bool is_defragmentation = purpose == PlanAction::DEFRAGMENTATION;
   const auto is_at_limit = [&](const Vm& vm) {
     return (purpose != PlanAction::EVACUATION && !is_handover && is_cluster_at_limit(purpose)) ||
-           (is_live(vm) && is_host_at_limit(vm.host));
+           (is_live(vm) && !has_free_slots(vm, destination, is_defragmentation));
   };
   bool must_wait = would_split_group(state, demand);
   demand.visit_vms([&](const Vm& vm) {
     must_wait |= (is_live(vm) || demand.kind == DemandKind::kVoluntary) &&
-                 context_->result.hints.hosts_testing_service_link.contains(destination.id);
+                 context_->result.hints.unconfirmed_hosts.contains(destination.id);
     must_wait |= (is_at_limit(vm) && !(queues_at_limit && is_live(vm))) ||
                  (is_live(vm) && !context_->check_or_await_time(vm.backoff_end_ms));
   });
@@ -186,7 +217,9 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
       action.set_purpose(purpose);
       action.set_is_queued(is_live(vm) && is_at_limit(vm));
       if (!action.is_queued()) {
-        migration_counts_[vm.host] += is_live(vm) ? 1 : 0;
+        if (is_live(vm)) {
+          take_slots(vm, destination.id, is_defragmentation);
+        }
         ++move_count_;
       }
     }

@@ -27,8 +27,8 @@ std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm
 // of them run on one host, and may migrate live.
 std::optional<Demand> find_movable_members(PlanContext& context, const Vm& vm);
 
-// Issues moves within max_migrations_per_host and max_migrations_per_cluster. It refers to
-// `context`.
+// Issues moves within the migration slots of their two hosts and max_migrations_per_cluster. It
+// refers to `context`.
 class Mover {
  public:
   explicit Mover(PlanContext& context);
@@ -50,12 +50,22 @@ class Mover {
   bool has_deferred_stop() const { return stop_gate_.has_deferred_stop(); }
 
  private:
-  bool is_host_at_limit(HostId source);
+  // The migrations of one host in one direction.
+  struct LinkLoad {
+    std::size_t migration_count = 0;
+    std::size_t defragmentation_count = 0;
+    bool is_congested = false;
+  };
+
+  bool has_free_slot(const Host& host, const LinkLoad& load, bool is_defragmentation) const;
+  bool has_free_slots(const Vm& vm, const Host& destination, bool is_defragmentation);
+  void take_slots(const Vm& vm, HostId destination, bool is_defragmentation);
   void advance_queued_migration(const Vm& vm);
 
   PlanContext* context_;
   StopGate stop_gate_{*context_};
-  std::map<HostId, std::size_t> migration_counts_;  // By source.
+  std::map<HostId, LinkLoad> outgoing_loads_;
+  std::map<HostId, LinkLoad> incoming_loads_;
   std::size_t move_count_ = 0;
   std::size_t evacuation_count_ = 0;  // The part of move_count_ that ignores the cluster's limit.
 };

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "core/placement/start_withdrawal.h"
+#include "core/state/probation.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
@@ -141,10 +142,18 @@ void PenaltyBuilder::merge_penalties(HostPenalties& penalties, const HostPenalti
 PenaltyBuilder::SharedTable PenaltyBuilder::get_eligibility(const Vm& vm, const Demand& demand) {
   const ClusterState& state = context_.state;
   const bool is_voluntary = demand.kind == DemandKind::kVoluntary;
+  // A recovery is fastest on all hosts, so it avoids only those that flap. The rebalancer instead
+  // postpones its moves to a host on probation.
+  const auto is_avoided = [&](const Host& host) {
+    return demand.is_for_stopped_vm()
+               ? is_flapping(state, host, context_.now_ms)
+               : !demand.may_stay && is_on_probation(state, host, context_.now_ms);
+  };
   auto& [key, result] =
       *eligibilities_
            .try_emplace({offer_filter_.remove_universal_offers(get_host_requirements(state, vm)),
-                         demand.needs_stable_storage, is_voluntary})
+                         demand.needs_stable_storage, is_voluntary, demand.may_stay,
+                         demand.is_for_stopped_vm()})
            .first;
   if (!result) {
     PenaltyTable table(state.get_next_host_id().get_value(), kForbidden);
@@ -152,7 +161,9 @@ PenaltyBuilder::SharedTable PenaltyBuilder::get_eligibility(const Vm& vm, const 
     for (const Host& host : state.get_hosts()) {
       if (!find_ineligibility(state, std::get<HostRequirements>(key), host) &&
           (!demand.needs_stable_storage || has_stable_storage(context_, vm, host))) {
-        table[host.id.get_value()] = host.is_quarantined(context_.now_ms) ? quarantine_penalty : 0;
+        const int penalty = is_avoided(host) ? kProbationPenalty : 0;
+        table[host.id.get_value()] =
+            host.is_quarantined(context_.now_ms) ? quarantine_penalty : penalty;
       }
     }
     result = std::make_shared<const PenaltyTable>(std::move(table));

@@ -35,8 +35,9 @@ class PenaltyBuilder {
   const PlanContext& context_;
   OfferFilter offer_filter_;
   std::vector<std::uint32_t> racks_;  // Computed on first use.
-  // The flags are Demand::needs_stable_storage, and whether the demand is voluntary.
-  std::map<std::tuple<HostRequirements, bool, bool>, SharedTable> eligibilities_;
+  // The flags are Demand::needs_stable_storage, whether the demand is voluntary, may_stay and
+  // is_for_stopped_vm().
+  std::map<std::tuple<HostRequirements, bool, bool, bool, bool>, SharedTable> eligibilities_;
   std::map<std::pair<SharedTable, std::vector<const cluster_pb::Rule*>>, SharedTable> preferences_;
 };
 

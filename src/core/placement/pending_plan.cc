@@ -21,7 +21,7 @@ constexpr std::int64_t kStepsPerValidationCheck = 250;
 // What the planner reads of a host, apart from its free capacity.
 auto get_host_condition(const PlanContext& context, const Host& host) {
   return std::tuple(host.state, host.incarnation, host.is_drained, host.is_drain_suspended,
-                    host.is_leaving, host.has_storage, host.quarantine_end_ms,
+                    host.is_leaving, host.has_storage, host.quarantine_end_ms, host.stable_since_ms,
                     context.is_reachable(host), context.is_usable(host),
                     context.health.service_handover_hosts.contains(host.id));
 }

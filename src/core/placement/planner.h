@@ -55,10 +55,11 @@ struct PlanHints {
   std::int64_t next_rebalance_ms = 0;  // Until then, auto_rebalance looks for no move.
   HostId leader;                       // It gets fewer starts in a recovery.
   LaunchIntervals launch_intervals;    // A slower host gets fewer starts in a recovery.
-  // They are about to report whether they have a service link. A move to one waits for that.
-  std::set<HostId> hosts_testing_service_link;
+  // They are about to confirm their service link or their lease. A move to one waits for that.
+  std::set<HostId> unconfirmed_hosts;
   bool ignores_migration_limits = false;  // Only for a prediction.
   bool ignores_start_waits = false;       // Likewise: a move may stop a VM that cannot start yet.
+  bool ignores_probation = false;         // Likewise, and only in a rebalancing.
   bool avoids_search = false;             // Instead of any search, the plan ends with needs_search.
   // The verdicts on Plan::unchecked_move. An admission holds for one plan, and a refusal until
   // auto_rebalance has no other move left.

@@ -11,6 +11,7 @@
 #include "core/placement/service_order.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/probation.h"
 #include "core/state/rules/destinations.h"
 
 namespace qfence {
@@ -248,6 +249,12 @@ std::optional<std::string> explain_blocked_return(const ClusterState& state,
   }
   if (home->is_quarantined(context.now_ms)) {
     return fmt::format("host {} is quarantined", home->get_name());
+  }
+  if (is_on_probation(state, *home, context.now_ms)) {
+    return fmt::format(
+        "host {} is on probation for {} s more, after a fault; `qfence host undrain --restore` "
+        "ends that",
+        home->get_name(), (get_probation_end_ms(state, *home) - context.now_ms + 999) / 1000);
   }
   Resources size;
   for (const VmId id : list_vms_moving_with(state, vm)) {

@@ -6,8 +6,9 @@
 #include <ranges>
 
 #include "base/instrumentation.h"
-#include "core/placement/packing.h"
 #include "core/placement/problem_builder.h"
+#include "core/placement/rebalancing_search.h"
+#include "core/state/probation.h"
 #include "core/state/rules/resource_pools.h"
 
 namespace qfence {
@@ -17,15 +18,8 @@ using cluster_pb::Rebalance;
 
 constexpr std::int64_t kAutomaticIntervalMs = 10'000;
 constexpr std::int64_t kRefusalIntervalMs = 1000;
-constexpr std::size_t kDestinationCount = 8;  // The emptiest permitted hosts that a VM compares.
-constexpr double kMinGain = 0.0005;           // Of one move, in utilization.
-
-double compute_utilization(const ProblemHost& host, const Resources& free) {
-  const Resources used = host.capacity - free;
-  return std::max(
-      static_cast<double>(used.memory_mib) / static_cast<double>(host.capacity.memory_mib),
-      static_cast<double>(used.vcpus) / static_cast<double>(host.capacity.vcpus));
-}
+// One plan considers this many moves, which suffice to fill the slots of a returned rack.
+constexpr std::size_t kMovesPerHost = 4;
 
 // Every movable VM is a demand, and the hosts are free of those VMs and of the ones that leave.
 Problem build_resident_problem(PlanContext& context, bool allows_restart,
@@ -58,142 +52,6 @@ Problem build_resident_problem(PlanContext& context, bool allows_restart,
   problem.hosts = std::move(hosts);
   return problem;
 }
-
-// Each move lowers the sum of the penalties, or keeps it and leaves both hosts less utilized than
-// the source was. So no sequence of moves returns to an earlier placement.
-class Rebalancer {
- public:
-  struct Move {
-    const Demand* demand = nullptr;
-    HostIndex destination = kNoHost;
-    bool is_for_rule = false;
-  };
-
-  Rebalancer(const ClusterState& state, const Problem& problem)
-      : may_use_reserved_capacity_(!state.get_settings().admission_control()),
-        problem_(problem),
-        packing_(problem),
-        demands_(problem.groups.size()),
-        is_exhausted_(problem.hosts.size()) {
-    for (const Demand& demand : problem.demands) {
-      demands_[demand.group_index] = &demand;
-      packing_.add_demand(demand);
-      packing_.move_group(demand.group_index, problem.find_host(demand.vm->host));
-    }
-    for (HostIndex host = 0; host < problem.hosts.size(); ++host) {
-      utilizations_.push_back(get_utilization(host, {}));
-      hosts_.push_back(host);
-      mean_ += utilizations_.back() / static_cast<double>(problem.hosts.size());
-    }
-    std::ranges::stable_sort(hosts_, {}, [&](HostIndex host) { return utilizations_[host]; });
-  }
-
-  const std::vector<double>& get_utilizations() const { return utilizations_; }
-
-  // A VM moves at most once.
-  std::optional<Move> take_move() {
-    std::optional<Move> move = find_rule_move();
-    for (auto source = hosts_.rbegin(); !move && source != hosts_.rend(); ++source) {
-      if (!is_exhausted_[*source]) {
-        move = find_balancing_move(*source);
-        is_exhausted_[*source] = !move;
-      }
-    }
-    if (!move && may_use_reserved_capacity_ && !std::exchange(uses_reserved_capacity_, true)) {
-      is_exhausted_.assign(is_exhausted_.size(), false);
-      return take_move();
-    }
-    if (move) {
-      const GroupIndex group = move->demand->group_index;
-      const HostIndex source = packing_.get_group(group).host;
-      packing_.move_group(group, move->destination);
-      demands_[group] = nullptr;
-      for (const HostIndex host : {source, move->destination}) {
-        std::erase(hosts_, host);
-        utilizations_[host] = get_utilization(host, {});
-        hosts_.insert(
-            std::ranges::lower_bound(hosts_, utilizations_[host], {},
-                                     [&](HostIndex other) { return utilizations_[other]; }),
-            host);
-      }
-    }
-    return move;
-  }
-
- private:
-  double get_utilization(HostIndex host, const Resources& added) const {
-    return compute_utilization(problem_.hosts[host], packing_.get_host(host).free - added);
-  }
-
-  double compute_excess(double utilization) const {
-    return std::max(0.0, std::abs(utilization - mean_) - kBalanceTolerance);
-  }
-
-  std::optional<Move> find_rule_move() {
-    for (; next_group_ < demands_.size(); ++next_group_) {
-      const int penalty = packing_.get_penalty(next_group_, packing_.get_group(next_group_).host);
-      if (penalty == 0 || demands_[next_group_] == nullptr) {
-        continue;
-      }
-      const auto get_penalty = [&](HostIndex host) {
-        return packing_.can_place(next_group_, host) ? packing_.get_penalty(next_group_, host)
-                                                     : kForbidden;
-      };
-      if (const HostIndex host = std::ranges::min(hosts_, {}, get_penalty);
-          get_penalty(host) < penalty) {
-        return Move{demands_[next_group_], host, true};
-      }
-    }
-    return std::nullopt;
-  }
-
-  // The move that brings its two hosts closest to the tolerated range; in a tie, the lightest VM.
-  std::optional<Move> find_balancing_move(HostIndex source) const {
-    std::optional<Move> best;
-    double best_gain = 0;
-    for (const GroupIndex group : packing_.get_host(source).group_indexes) {
-      const Resources& size = packing_.get_group(group).size;
-      const double remaining = get_utilization(source, Resources{} - size);
-      const double relief = compute_excess(utilizations_[source]) - compute_excess(remaining);
-      const int penalty = packing_.get_penalty(group, source);
-      const auto is_permitted = [&](HostIndex host) {
-        const bool ignores_reserved =
-            uses_reserved_capacity_ && demands_[group]->vm->spec->live_migration();
-        return (ignores_reserved ? size : size + problem_.hosts[host].reserved)
-                   .fits_in(packing_.get_host(host).free) &&
-               packing_.get_penalty(group, host) <= penalty && packing_.permits_host(group, host);
-      };
-      std::size_t count = demands_[group] != nullptr ? 0 : kDestinationCount;
-      for (auto host = hosts_.begin(); *host != source && count < kDestinationCount; ++host) {
-        if (!is_permitted(*host)) {
-          continue;
-        }
-        ++count;
-        const double resulting = get_utilization(*host, size);
-        const double gain =
-            (relief + compute_excess(utilizations_[*host]) - compute_excess(resulting)) /
-            packing_.get_group(group).vm_count;
-        if (resulting < utilizations_[source] && gain > best_gain + kMinGain) {
-          best = {demands_[group], *host};
-          best_gain = gain;
-        }
-      }
-    }
-    return best;
-  }
-
-  // The last moves may put migratable VMs into the capacity that is reserved for large VMs.
-  bool may_use_reserved_capacity_;
-  bool uses_reserved_capacity_ = false;
-  const Problem& problem_;
-  Packing packing_;
-  std::vector<const Demand*> demands_;  // By group; null once it has moved.
-  std::vector<double> utilizations_;
-  std::vector<HostIndex> hosts_;  // Emptiest first.
-  std::vector<bool> is_exhausted_;
-  double mean_ = 0;
-  GroupIndex next_group_ = 0;
-};
 
 UtilizationRange get_range(const std::vector<double>& utilizations) {
   if (utilizations.empty()) {
@@ -250,18 +108,109 @@ void withdraw_unless_admitted(PlanContext& context, const Demand& demand, const 
   }
 }
 
+// The moves that a plan postpones. The search has assumed them when it chose the later ones.
+class PostponedMoves {
+ public:
+  PostponedMoves(const Problem& problem, const PriorityTiers& tiers)
+      : problem_(problem), tiers_(tiers) {}
+
+  void add_move(const RebalancingSearch::Move& move) {
+    visit_domains(move, [&](const Domain& source, const Domain& destination) {
+      sources_.insert(source);
+      destinations_.insert(destination);
+    });
+  }
+
+  // Whether `move` enters a domain that one of them leaves, or leaves one that it enters.
+  bool is_precondition_of(const RebalancingSearch::Move& move) const {
+    bool is_precondition = false;
+    visit_domains(move, [&](const Domain& source, const Domain& destination) {
+      is_precondition |= sources_.contains(destination) || destinations_.contains(source);
+    });
+    return is_precondition;
+  }
+
+ private:
+  // A host; or a rack, for the upper tiers or for the rule with that separation index.
+  using Domain = std::pair<std::int64_t, std::uint32_t>;
+  static constexpr std::int64_t kHostScope = -1;
+  static constexpr std::int64_t kTierScope = -2;
+
+  void visit_domains(const RebalancingSearch::Move& move, auto&& visit) const {
+    const ProblemHost& source = problem_.hosts[move.source];
+    const ProblemHost& destination = problem_.hosts[move.destination];
+    visit({kHostScope, source.id}, {kHostScope, destination.id});
+    if (source.rack == destination.rack) {
+      return;
+    }
+    if (tiers_.is_upper_tier(move.tier)) {
+      visit({kTierScope, source.rack}, {kTierScope, destination.rack});
+    }
+    for (const std::uint32_t index : problem_.groups[move.demand->group_index].separation_indexes) {
+      if (problem_.separations[index].is_by_rack) {
+        visit({index, source.rack}, {index, destination.rack});
+      }
+    }
+  }
+
+  const Problem& problem_;
+  const PriorityTiers& tiers_;
+  std::set<Domain> sources_;
+  std::set<Domain> destinations_;
+};
+
+struct MoveBatch {
+  const Problem& problem;
+  const PriorityTiers& tiers;
+  std::vector<RebalancingSearch::Move> moves;
+  const cluster_pb::MigrateVm* admitted_move = nullptr;  // Set if admission control checks each.
+};
+
+// Begins the moves up to max_tier that have free slots, and the capacity that earlier moves
+// release. Returns whether any began, or waits only for those.
+bool begin_moves(PlanContext& context, Mover& mover, const MoveBatch& batch, std::size_t max_tier) {
+  const ClusterState& state = context.state;
+  PostponedMoves postponed(batch.problem, batch.tiers);
+  std::vector<Resources> arriving(batch.problem.hosts.size());
+  bool has_due_move = false;
+  for (const RebalancingSearch::Move& move : batch.moves) {
+    const Demand& demand = *move.demand;
+    const Host& destination = *batch.problem.hosts[move.destination].record;
+    const bool is_due = move.tier <= max_tier && !postponed.is_precondition_of(move) &&
+                        (context.result.hints.ignores_probation ||
+                         context.check_or_await_time(get_probation_end_ms(state, destination)));
+    has_due_move |= is_due;
+    if (!is_due ||
+        !(arriving[move.destination] + demand.size).fits_in(destination.get_free_resources()) ||
+        !find_exhausted_pool(state, list_vms_moving_with(state, *demand.vm), destination).empty() ||
+        !mover.move_vms(demand, destination, cluster_pb::PlanAction::REBALANCING)) {
+      postponed.add_move(move);
+      continue;
+    }
+    QFENCE_PROBE("vm_rebalanced");
+    arriving[move.destination] += demand.size;
+    if (batch.admitted_move != nullptr) {
+      withdraw_unless_admitted(context, demand, destination, *batch.admitted_move);
+      break;
+    }
+  }
+  return has_due_move;
+}
+
 }  // namespace
 
 RebalancePreview preview_rebalancing(const ClusterState& state, const HostHealth& health,
                                      bool allows_restart) {
   PlanContext context{state, health, health.get_time_ms(state)};
   const Problem problem = build_resident_problem(context, allows_restart, 0);
-  Rebalancer rebalancer(state, problem);
+  RebalancingSearch rebalancer(state, problem);
   RebalancePreview preview{.before = get_range(rebalancer.get_utilizations())};
   while (const auto move = rebalancer.take_move()) {
+    const Host& destination = *problem.hosts[move->destination].record;
+    const std::int64_t wait_ms =
+        std::max<std::int64_t>(get_probation_end_ms(state, destination) - context.now_ms, 0);
     move->demand->visit_vms([&](const Vm& vm) {
-      preview.moves.push_back(
-          {vm.id, vm.host, problem.hosts[move->destination].record->id, move->is_for_rule});
+      preview.moves.push_back({vm.id, vm.host, destination.id, move->is_for_rule, wait_ms});
     });
   }
   preview.after = get_range(rebalancer.get_utilizations());
@@ -300,33 +249,30 @@ void continue_rebalancing(PlanContext& context, Mover& mover) {
   const Problem problem =
       build_resident_problem(context, mode == Rebalance::WITH_RESTARTS,
                              mode == Rebalance::OFF ? state.get_settings().lease_ms() : 0);
-  Rebalancer rebalancer(state, problem);
-  std::vector<Resources> arriving(problem.hosts.size());
-  std::optional<Rebalancer::Move> move = rebalancer.take_move();
-  if (!move && !is_any_vm_in_transition(state, {VmCause::kRebalanced})) {
-    next_rebalance_ms = context.now_ms + kAutomaticIntervalMs;
-    context.result.hints.refused_vm_names.clear();
-    if (mode != Rebalance::OFF) {
-      context.result.commands.emplace_back().mutable_finish_rebalance();
-    } else {
-      context.schedule_replan_at(next_rebalance_ms);
+  RebalancingSearch search(state, problem);
+  MoveBatch batch{problem, search.get_tiers(), {}, checks_moves ? &admitted_move : nullptr};
+  const bool is_unlimited = context.result.hints.ignores_migration_limits;
+  std::set<std::size_t> tiers;
+  while (is_unlimited || batch.moves.size() < kMovesPerHost * problem.hosts.size()) {
+    const std::optional<RebalancingSearch::Move> move = search.take_move();
+    if (!move) {
+      break;
     }
+    batch.moves.push_back(*move);
+    tiers.insert(is_unlimited ? SIZE_MAX : move->tier);
   }
-  // A move that needs capacity that an earlier one has yet to release waits, and so do the later
-  // ones.
-  for (; move; move = rebalancer.take_move()) {
-    const Host& destination = *problem.hosts[move->destination].record;
-    arriving[move->destination] += move->demand->size;
-    if (!arriving[move->destination].fits_in(destination.get_free_resources()) ||
-        !find_exhausted_pool(state, list_vms_moving_with(state, *move->demand->vm), destination)
-             .empty() ||
-        !mover.move_vms(*move->demand, destination, cluster_pb::PlanAction::REBALANCING)) {
-      return;
-    }
-    QFENCE_PROBE("vm_rebalanced");
-    if (checks_moves) {
-      return withdraw_unless_admitted(context, *move->demand, destination, admitted_move);
-    }
+  // No VM moves while one of a lower tier waits for a slot.
+  if (std::ranges::any_of(
+          tiers, [&](std::size_t tier) { return begin_moves(context, mover, batch, tier); }) ||
+      is_any_vm_in_transition(state, {VmCause::kRebalanced})) {
+    return;
+  }
+  next_rebalance_ms = context.now_ms + kAutomaticIntervalMs;
+  context.result.hints.refused_vm_names.clear();
+  if (mode == Rebalance::OFF) {
+    context.schedule_replan_at(next_rebalance_ms);
+  } else if (batch.moves.empty()) {
+    context.result.commands.emplace_back().mutable_finish_rebalance();
   }
 }
 

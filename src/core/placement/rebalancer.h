@@ -8,14 +8,12 @@
 
 namespace qfence {
 
-// A host counts as balanced if its utilization is this close to the mean.
-inline constexpr double kBalanceTolerance = 0.05;
-
 struct RebalanceMove {
   VmId vm;
   HostId source;
   HostId destination;
   bool is_for_rule = false;
+  std::int64_t wait_ms = 0;  // Until the probation of `destination` ends.
 };
 
 // A host's utilization is that of its scarcer resource.

@@ -5,6 +5,7 @@
 
 #include "core/placement/admission.h"
 #include "core/placement/dependency_wait.h"
+#include "core/state/migration_limits.h"
 #include "core/state/roll.h"
 
 namespace qfence {
@@ -13,8 +14,6 @@ namespace {
 // The product of the checked batches and the cluster's VMs, which keeps a preview to seconds.
 constexpr std::size_t kCheckBudget = 400'000;
 constexpr std::size_t kMinCheckCount = 2;
-constexpr std::int64_t kUnlimitedBandwidthMibS = 1100;  // 10 Gbit/s.
-constexpr std::int64_t kMigrationSetupMs = 1000;
 constexpr std::int64_t kShutdownAndLaunchMs = 10'000;
 
 // `total_ms` of work, of which the longest item takes longest_ms. A limit of 0 is unlimited.
@@ -24,39 +23,34 @@ std::int64_t divide_work(std::int64_t total_ms, std::int64_t longest_ms, std::in
 
 BatchPreview describe_batch(const ClusterState& state, const cluster_pb::Roll::Batch& batch) {
   const cluster_pb::Settings& settings = state.get_settings();
-  const std::int64_t bandwidth_mib_s = settings.migration_bandwidth_mib_s() != 0
-                                           ? settings.migration_bandwidth_mib_s()
-                                           : kUnlimitedBandwidthMibS;
   BatchPreview preview;
-  std::int64_t drain_ms = 0;
-  std::int64_t total_ms = 0;
+  std::vector<PlannedMigration> migrations;
   std::int64_t restart_total_ms = 0;
-  std::int64_t longest_ms = 0;
+  std::int64_t longest_restart_ms = 0;
   for (const std::uint64_t id : batch.hosts()) {
-    std::int64_t host_ms = 0;
     for (const VmId vm_id : state.get_vm_ids(preview.hosts.emplace_back(id))) {
       const Vm& vm = *state.find_vm(vm_id);
       if (vm.get_final_host() != HostId(id)) {
         continue;
       }
-      const bool is_live = vm.spec->live_migration();
-      const std::int64_t move_ms =
-          is_live ? kMigrationSetupMs + 1000 * vm.get_size().memory_mib / bandwidth_mib_s
-                  : kShutdownAndLaunchMs + get_expected_boot_ms(state, vm);
-      if (is_live) {
+      if (vm.spec->live_migration()) {
         ++preview.migrated_vm_count;
+        migrations.push_back({HostId(id), HostId(), vm.get_size().memory_mib});
       } else {
+        const std::int64_t restart_ms = kShutdownAndLaunchMs + get_expected_boot_ms(state, vm);
         preview.restarted_vms.push_back(vm_id);
+        restart_total_ms += restart_ms;
+        longest_restart_ms = std::max(longest_restart_ms, restart_ms);
       }
-      (is_live ? host_ms : restart_total_ms) += move_ms;
-      total_ms += move_ms;
-      longest_ms = std::max(longest_ms, move_ms);
     }
-    drain_ms = std::max(drain_ms, host_ms / settings.max_migrations_per_host());
   }
-  preview.move_time_ms = std::max(drain_ms, divide_work(restart_total_ms, longest_ms,
-                                                        settings.max_starts_per_cluster())) +
-                         divide_work(total_ms, longest_ms, settings.max_migrations_per_cluster());
+  const auto divide_restarts = std::bind_front(divide_work, restart_total_ms, longest_restart_ms);
+  const std::uint32_t return_limit = settings.max_migrations_per_cluster();
+  preview.move_time_ms =
+      std::max(estimate_migration_ms(state, migrations, kMaxMigrationsPerCluster),
+               divide_restarts(settings.max_starts_per_cluster())) +
+      std::max(estimate_migration_ms(state, migrations, return_limit),
+               divide_restarts(return_limit));
   return preview;
 }
 

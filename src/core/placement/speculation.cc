@@ -96,8 +96,10 @@ void settle_placements(ClusterState& state, const HostHealth& health) {
   const std::int64_t wait_end_ms =
       std::max(state.get_data().restore_wait_end_ms,
                state.get_data().failure_window_start_ms + get_rejoin_wait_ms(state));
-  PlanHints hints{
-      .next_rebalance_ms = INT64_MAX, .leader = health.leader, .ignores_start_waits = true};
+  PlanHints hints{.next_rebalance_ms = INT64_MAX,
+                  .leader = health.leader,
+                  .ignores_start_waits = true,
+                  .ignores_probation = true};
   for (int round = 0; round < kMaxRoundCount; ++round) {
     hints.ignores_migration_limits = round >= kExactRoundCount;
     hints.skips_defragmentation =

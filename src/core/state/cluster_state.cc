@@ -13,6 +13,7 @@
 #include "core/state/disks/disk_replacement.h"
 #include "core/state/disks/image_claims.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/probation.h"
 #include "core/state/readiness/readiness.h"
 #include "core/state/request_log.h"
 #include "core/state/state_delta.h"
@@ -144,6 +145,8 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.hold_hosts());
     case Command::kEndHold:
       return apply_command(transaction, command.end_hold());
+    case Command::kReportReconnection:
+      return apply_command(transaction, command.report_reconnection());
     case Command::kExpireHolds:
       return apply_command(transaction, command.expire_holds());
     case Command::kExpireLongerLeases:

@@ -83,7 +83,10 @@ struct Host {
 
   std::uint32_t recent_fence_count = 0;
   std::int64_t quarantine_end_ms = 0;
+  std::uint32_t recent_fault_count = 0;  // See probation.h.
+  std::int64_t stable_since_ms = 0;      // When the latest of those faults ended.
 
+  std::uint32_t link_mbit_s = 0;  // Of the interface that migrations use; 0 if unknown.
   Resources capacity;
   Resources reserved;                     // The sum over vm_ids. Invariant: it fits in capacity.
   CopyOnWrite<std::vector<VmId>> vm_ids;  // VMs whose host or target_host this is, ascending.

@@ -135,7 +135,8 @@ QFENCE_DEFINE_FIELDS(Host, cluster_pb::StoredHost, id, state, incarnation, join_
                      is_drain_suspended, is_retired, is_leaving, leaving_since_ms, has_storage,
                      is_hypervisor_unresponsive, storage_changed_ms, acknowledged_arm_generation,
                      may_be_disarmed, earliest_fence_ms, recent_fence_count, quarantine_end_ms,
-                     hold_end_ms, daemon_version, watchdog_version);
+                     link_mbit_s, recent_fault_count, stable_since_ms, hold_end_ms, daemon_version,
+                     watchdog_version);
 QFENCE_DEFINE_FIELDS(ShortLeaseRecord, cluster_pb::StoredShortLease, generation, phase, length_ms,
                      failover_delay_ms);
 QFENCE_DEFINE_FIELDS(ClusterMetadata, cluster_pb::StoredMetadata, restored_cluster_id,
@@ -267,6 +268,8 @@ Result<Host> decode_record(const cluster_pb::StoredHost& stored) {
   QFENCE_RETURN_IF_ERROR(validate_range("state_since_ms", stored.state_since_ms(), 0, kMaxTimeMs));
   QFENCE_RETURN_IF_ERROR(
       validate_range("storage_changed_ms", stored.storage_changed_ms(), 0, kMaxTimeMs));
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("stable_since_ms", stored.stable_since_ms(), 0, kMaxTimeMs));
   QFENCE_RETURN_IF_ERROR(validate_range("hold_end_ms", stored.hold_end_ms(), 0, 2 * kMaxTimeMs));
   Host host;
   decode_fields(stored, host);

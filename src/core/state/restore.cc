@@ -12,6 +12,7 @@
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/migration/local_disk_pins.h"
 #include "core/state/migration/old_backups.h"
+#include "core/state/migration_limits.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/nbd/epoch_generation.h"
@@ -258,6 +259,9 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
   }
   cluster_pb::Founding merged = founding;
   *merged.mutable_settings() = backup.settings();
+  if (!backup.settings().has_failover_delay_ms()) {  // It predates feature version 3.
+    upgrade_migration_limits(*merged.mutable_settings());
+  }
   // A backup without this setting is of a cluster that used only the long lease.
   merged.mutable_settings()->set_failover_delay_ms(backup.settings().failover_delay_ms());
   if (!founding.settings().service_links().empty()) {

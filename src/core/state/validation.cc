@@ -8,6 +8,7 @@
 #include "base/links.h"
 #include "base/text.h"
 #include "core/lease/timers.h"
+#include "core/state/migration_limits.h"
 #include "core/state/readiness/ready_check.h"
 #include "core/state/rules/rule_set.h"
 #include "core/state/service_links.h"
@@ -217,10 +218,18 @@ Status validate_settings(const Settings& settings) {
        validate_range("boot_window_ms", merged.boot_window_ms(), 0, kHourMs),
        validate_range("io_drain_ms", merged.io_drain_ms(), 0, kHourMs),
        validate_range("migration_timeout_ms", merged.migration_timeout_ms(), 1000, 24UL * kHourMs),
-       validate_range("max_migrations_per_cluster", merged.max_migrations_per_cluster(), 0, 1024),
+       validate_range("max_migrations_per_cluster", merged.max_migrations_per_cluster(), 0,
+                      kMaxMigrationsPerCluster),
+       validate_range("failback_delay_ms", merged.failback_delay_ms(), 0, 24UL * kHourMs),
        validate_service_links(merged, kMaxLinkCount),
        validate_range("service_link_timeout_ms", merged.service_link_timeout_ms(), 5000, kHourMs),
-       validate_range("max_migrations_per_host", merged.max_migrations_per_host(), 1, 64)});
+       validate_range("max_migrations_per_host", merged.max_migrations_per_host(), 0, 64)});
+}
+
+Status validate_fixed_migration_limits(const Settings& settings) {
+  return combine_checks(
+      "cluster", "settings",
+      {validate_range("max_migrations_per_host", settings.max_migrations_per_host(), 1, 64)});
 }
 
 Status validate_rack_settings(const cluster_pb::RackSettings& rack) {
@@ -257,6 +266,8 @@ std::int64_t get_recovery_objective_ms(const Settings& settings) {
 void set_version_3_defaults(Settings& settings) {
   settings.set_recovery_objective_ms(kDefaultRecoveryObjectiveMs);
   settings.set_failover_delay_ms(0);
+  settings.set_failback_delay_ms(300'000);
+  set_automatic_migration_limits(settings);
   settings.set_boot_admission(true);
   settings.set_max_boots_per_datastore(0);
 }
@@ -272,11 +283,9 @@ Settings get_default_settings() {
   settings.set_max_starts_per_cluster(0);
   settings.set_boot_window_ms(0);
   settings.set_io_drain_ms(10'000);
-  settings.set_migration_bandwidth_mib_s(256);
+  set_fixed_migration_limits(settings);
   settings.set_migration_timeout_ms(kHourMs);
-  settings.set_max_migrations_per_host(2);
   settings.set_service_link_timeout_ms(45'000);
-  settings.set_max_migrations_per_cluster(4);
   settings.set_auto_rebalance(false);
   return settings;
 }

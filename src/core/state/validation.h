@@ -50,6 +50,8 @@ Status validate_host_spec(const cluster_pb::HostSpec& spec);
 Status validate_rule(const cluster_pb::Rule& rule);
 // Checks the fields that are set.
 Status validate_settings(const cluster_pb::Settings& settings);
+// Below feature version 3, max_migrations_per_host has no automatic value.
+Status validate_fixed_migration_limits(const cluster_pb::Settings& settings);
 Status validate_rack_settings(const cluster_pb::RackSettings& rack);
 
 // Sets each unset optional field, except `enabled`, to its default.

@@ -7,6 +7,7 @@
 #include "core/placement/cluster_restart.h"
 #include "core/placement/queue.h"
 #include "core/placement/rebalancer.h"
+#include "core/state/migration_limits.h"
 #include "core/state/rules/destinations.h"
 #include "daemon/api/api_context.h"
 #include "daemon/api/json_values.h"
@@ -84,6 +85,12 @@ HttpResponse render_rebalancing(const ClusterView& view, const RouteCall& call) 
   const cluster_pb::Rebalance::Mode mode = state.get_data().metadata->rebalance_mode;
   const RebalancePreview preview = preview_rebalancing(
       state, view.get_health(), allows_restart || mode == cluster_pb::Rebalance::WITH_RESTARTS);
+  std::vector<PlannedMigration> migrations;
+  for (const RebalanceMove& move : preview.moves) {
+    if (const Vm& vm = *state.find_vm(move.vm); vm.spec->live_migration()) {
+      migrations.push_back({move.source, move.destination, vm.get_size().memory_mib});
+    }
+  }
   const auto encode_move = [&](const RebalanceMove& move) {
     const Vm& vm = *state.find_vm(move.vm);
     return Json{{"vm", vm.get_name()},
@@ -91,13 +98,19 @@ HttpResponse render_rebalancing(const ClusterView& view, const RouteCall& call) 
                 {"from", encode_text(view.find_host_name(move.source))},
                 {"to", encode_text(view.find_host_name(move.destination))},
                 {"live", vm.spec->live_migration()},
+                {"priority", vm.spec->priority()},
+                {"wait_ms", move.wait_ms},
                 {"reason", move.is_for_rule ? "rule" : "load"}};
   };
-  return make_read_response(view, {{"running", mode != cluster_pb::Rebalance::OFF},
-                                   {"moves", encode_array(preview.moves, encode_move)},
-                                   {"lower_bound", preview.lower_bound},
-                                   {"utilization_before", encode_utilization_range(preview.before)},
-                                   {"utilization_after", encode_utilization_range(preview.after)}});
+  return make_read_response(
+      view,
+      {{"running", mode != cluster_pb::Rebalance::OFF},
+       {"moves", encode_array(preview.moves, encode_move)},
+       {"lower_bound", preview.lower_bound},
+       {"migration_ms", estimate_migration_ms(state, migrations,
+                                              state.get_settings().max_migrations_per_cluster())},
+       {"utilization_before", encode_utilization_range(preview.before)},
+       {"utilization_after", encode_utilization_range(preview.after)}});
 }
 
 HttpResponse render_stopped_vms(const ClusterView& view, const RouteCall& /*call*/) {

@@ -3,6 +3,7 @@
 #include "core/placement/queue.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/preconditions.h"
+#include "core/state/probation.h"
 #include "daemon/api/failover_documents.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/vm_formatter.h"
@@ -30,6 +31,8 @@ Json encode_links(const ClusterView& view, const Host& host) {
 }
 
 Json encode_host(const ClusterView& view, const Host& host) {
+  const std::int64_t probation_ms =
+      get_probation_end_ms(view.get_state(), host) - view.get_cluster_time_ms();
   const LeaseHostReport& report = view.get_lease_report(host);
   return Fields{{"name", host.get_name()},
                 {"rack", encode_text(host.spec->rack())},
@@ -43,6 +46,8 @@ Json encode_host(const ClusterView& view, const Host& host) {
                 {"leaving", host.is_leaving},
                 {"retired", host.is_retired},
                 {"quarantined", host.is_quarantined(view.get_cluster_time_ms())},
+                {"probation_ms", probation_ms > 0 ? Json(probation_ms) : Json()},
+                {"link_mbit_s", host.link_mbit_s != 0 ? Json(host.link_mbit_s) : Json()},
                 {"storage_ok", host.has_storage},
                 {"hypervisor_ok", !host.is_hypervisor_unresponsive},
                 {"disarmed", view.get_state().is_disarmed()

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/state/guests/guest_status.h"
+#include "core/state/probation.h"
 #include "core/state/readiness/readiness.h"
 #include "daemon/api/boot_documents.h"
 #include "daemon/api/cluster_summary.h"
@@ -109,6 +110,21 @@ Json encode_fence(const ClusterView& view, const Host& host) {
           {"reason", describe_failure(host)}};
 }
 
+// Null unless an online host is on probation.
+Json encode_probation(const ClusterView& view) {
+  std::size_t host_count = 0;
+  std::int64_t longest_ms = 0;
+  for (const Host& host : view.get_state().get_hosts()) {
+    const std::int64_t remaining_ms =
+        get_probation_end_ms(view.get_state(), host) - view.get_cluster_time_ms();
+    if (host.state == HostState::kOnline && remaining_ms > 0) {
+      ++host_count;
+      longest_ms = std::max(longest_ms, remaining_ms);
+    }
+  }
+  return host_count > 0 ? Json{{"host_count", host_count}, {"remaining_ms", longest_ms}} : Json();
+}
+
 Json encode_queue_preview(const ClusterView& view) {
   VmFormatter formatter(view);
   return encode_array(formatter.get_queue() | std::views::take(kQueuePreviewCount), [&](VmId id) {
@@ -184,6 +200,7 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
        {"racks", encode_array(summary.racks, encode_rack)},
        {"fences", encode_array(summary.failing_hosts,
                                [&](const Host* host) { return encode_fence(view, *host); })},
+       {"probation", encode_probation(view)},
        {"datastores", encode_datastores(state)},
        {"recovery", encode_recovery_counts(summary, recovery)},
        {"down_vms", encode_down_vms(view, recovery)},

@@ -82,7 +82,8 @@ std::string VmFormatter::explain_vm(const Vm& vm) {
   }
   if (vm.migration_phase == MigrationPhase::kQueued &&
       !view.is_failing(*view.get_state().find_host(vm.host))) {
-    return "its migration waits for max_migrations_per_host or max_migrations_per_cluster";
+    return "its migration waits for the other migrations of its two hosts, or for "
+           "max_migrations_per_cluster";
   }
   if (std::string text = describe_guest(vm);
       !text.empty() && !view.is_failing(*view.get_state().find_host(vm.host))) {

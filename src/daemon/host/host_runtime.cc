@@ -9,6 +9,7 @@
 #include "daemon/host/capacity_detector.h"
 #include "daemon/host/drivers.h"
 #include "daemon/host/hypervisor_probe.h"
+#include "daemon/host/link_speed.h"
 #include "daemon/host/mark_file.h"
 #include "daemon/host/slot_writer_command.h"
 #include "daemon/host/storage_monitor.h"
@@ -71,13 +72,9 @@ class WatchdogHostRuntime : public HostRuntime {
     output.capacity = take_change(published_capacity_, capacity_.get_capacity());
     output.is_storage_reachable =
         take_change<bool>(published_storage_health_, storage_.get_health().has_value());
-    const std::vector<std::string> offers = hypervisor_.get_offers();
-    if (!published_hypervisor_ ||
-        published_hypervisor_->is_responsive != hypervisor_.is_responsive() ||
-        published_hypervisor_->offers != offers) {
-      output.hypervisor = published_hypervisor_ =
-          HypervisorReport{hypervisor_.is_responsive(), offers};
-    }
+    output.hypervisor = take_change<HypervisorReport>(
+        published_hypervisor_,
+        HypervisorReport{hypervisor_.is_responsive(), hypervisor_.get_offers(), link_mbit_s_});
     output.status = take_change<WatchdogStatus>(published_status_, get_status());
     output.warnings = std::exchange(warnings_, {});
     return output;
@@ -100,6 +97,10 @@ class WatchdogHostRuntime : public HostRuntime {
       next_probe_time_ = now + StorageMonitor::kRoundInterval - kReconnectInterval / 2;
       storage_.run_round();
       watchdog_.send_ping();
+    }
+    if (now >= next_link_time_) {
+      next_link_time_ = now + 60s;
+      link_mbit_s_ = read_link_mbit_s(options_);
     }
     warn_on_error(storage_.get_health(), now);
     hypervisor_.run_round(now);
@@ -151,6 +152,8 @@ class WatchdogHostRuntime : public HostRuntime {
   HypervisorProbe hypervisor_{options_};
   std::optional<HypervisorReport> published_hypervisor_;
   std::optional<LastPersistedRaftState> last_persisted_state_;
+  std::uint32_t link_mbit_s_ = 0;
+  MonotonicTime next_link_time_;
   MonotonicTime next_probe_time_;
   std::optional<DetectedCapacity> published_capacity_;
   std::optional<bool> published_storage_health_ = true;

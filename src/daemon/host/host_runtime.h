@@ -25,6 +25,9 @@ struct DetectedCapacity {
 struct HypervisorReport {
   bool is_responsive = true;
   std::vector<std::string> offers;  // A result of normalize_offers().
+  std::uint32_t link_mbit_s = 0;
+
+  bool operator==(const HypervisorReport&) const = default;
 };
 
 // What changed since the previous output. Deliver the fields in the order of their declaration.

@@ -13,20 +13,23 @@ constexpr Duration kAbortInterval = 100ms;
 // libvirtd restores labels and removes cgroups between the exit of QEMU and its answer. After a
 // crash of QEMU it answers at once.
 constexpr Duration kMigrationResultTimeout = 30s;
-constexpr Duration kMigrationSampleInterval = 2s;
+constexpr Duration kMigrationSampleInterval = 500ms;
+constexpr Duration kProgressReportInterval = 5s;  // Each report is an entry of the log.
 // Longer than the start of the target's QEMU, during which no byte is sent.
 constexpr Duration kMigrationStallTimeout = 60s;
 
 // Blocks until the migration has ended. After success the source's QEMU is gone and the target's is
 // paused. `arguments` are those of the line "send ADDRESS HOST EPOCH MIB_S".
+// rate_mib_s replaces MIB_S, unless it is 0.
 Status migrate_domain(const LibvirtDriverOptions& options, const std::string& arguments,
-                      const LibvirtDomain& domain) {
+                      std::uint32_t rate_mib_s, const LibvirtDomain& domain) {
   std::string address;
   DomainOwner target;
   std::uint64_t target_epoch = 0;
   unsigned long bandwidth_mib_s = 0;
   std::istringstream(arguments) >> address >> target.host >> target_epoch >> bandwidth_mib_s;
   target.epoch = Epoch(target_epoch);
+  bandwidth_mib_s = rate_mib_s != 0 ? rate_mib_s : bandwidth_mib_s;
   std::istringstream address_fields(address);
   std::string target_uri;
   std::getline(address_fields, target_uri, kMigrationAddressSeparator);
@@ -91,6 +94,7 @@ class MigrationSender : public SupervisorModule {
     const MonotonicTime begin_time = begin_when_ready(now);
     domain_.set_hold(kMigrationHold,
                      (is_sending_ && arguments_.empty()) || migration_.is_pending());
+    apply_rate(now);
     // The modules before this one then see the end of the migration.
     return std::min({has_ended ? now : begin_time, resolve_outcome(now), sample_progress(now),
                      abort_unordered_migration(now)});
@@ -107,6 +111,9 @@ class MigrationSender : public SupervisorModule {
 
  private:
   bool has_migration_job() const { return domain_.get_status().async_job == "migration out"; }
+  std::uint32_t get_ordered_rate() const {
+    return domain_.get_control().get_directives().migration_rate_mib_s();
+  }
   bool is_paused_by_migration() const {
     return has_migration_job() && domain_.get_status().state != "running";
   }
@@ -142,11 +149,13 @@ class MigrationSender : public SupervisorModule {
   void begin_migration(const std::string& arguments, MonotonicTime now) {
     owns_job_ = true;
     processed_bytes_ = 0;
-    progress_time_ = now;
+    progress_time_ = report_time_ = now;
+    rate_mib_s_ = get_ordered_rate();
     domain_.set_migrating(true);
     // libvirt accepts any disks in the target's XML, so they must not change after it is read.
     migration_.start(domain_.get_options(),
-                     [this, arguments, sequence = domain_.get_operation_status().sequence,
+                     [this, arguments, rate_mib_s = rate_mib_s_,
+                      sequence = domain_.get_operation_status().sequence,
                       metadata = domain_.get_control().get_directives().snapshot_metadata()](
                          const LibvirtDomain& domain) -> Status {
                        if (!domain_.get_proxy().lock_disks(sequence)) {
@@ -154,7 +163,7 @@ class MigrationSender : public SupervisorModule {
                                            "its disks changed as the migration began");
                        }
                        QFENCE_RETURN_IF_ERROR(remove_snapshot_metadata(domain, metadata));
-                       return migrate_domain(domain_.get_options(), arguments, domain);
+                       return migrate_domain(domain_.get_options(), arguments, rate_mib_s, domain);
                      });
   }
 
@@ -212,16 +221,47 @@ class MigrationSender : public SupervisorModule {
     });
   }
 
+  void report_speed(double mib_s) {
+    domain_.get_control().update_status(
+        [&](SupervisorStatus& status) { status.set_migration_mib_s(static_cast<float>(mib_s)); });
+  }
+
+  // libvirt would replace a rate that is set before QEMU has begun to send.
+  void apply_rate(MonotonicTime now) {
+    if (const std::optional<Status> result = rate_change_.take_result(); result && !*result) {
+      rate_mib_s_ = 0;
+      rate_retry_time_ = now + kMigrationSampleInterval;
+    }
+    if (migration_.is_pending() && !is_cancelled_ && processed_bytes_ > 0 &&
+        !rate_change_.is_pending() && now >= rate_retry_time_ && get_ordered_rate() != 0 &&
+        get_ordered_rate() != rate_mib_s_) {
+      rate_mib_s_ = get_ordered_rate();
+      rate_change_.start(domain_.get_options(), [rate = rate_mib_s_](const LibvirtDomain& domain) {
+        return check_call(virDomainMigrateSetMaxSpeed(domain.get(), rate, 0),
+                          "set the migration's rate");
+      });
+    }
+  }
+
   MonotonicTime sample_progress(MonotonicTime now) {
     const std::optional<Status> sample = sampling_.take_result();
     if (!migration_.is_pending() || is_cancelled_) {
       report_progress({});
+      report_speed(0);
       return MonotonicTime::max();
     }
     if (sample && *sample && job_.dataProcessed > processed_bytes_) {
+      // The first sample includes the launch of the target.
+      if (processed_bytes_ > 0) {
+        report_speed(static_cast<double>(job_.dataProcessed - processed_bytes_) / (1U << 20U) /
+                     std::chrono::duration<double>(now - progress_time_).count());
+      }
       processed_bytes_ = job_.dataProcessed;
       progress_time_ = now;
-      report_progress(job_);
+      if (now >= report_time_) {
+        report_time_ = now + kProgressReportInterval;
+        report_progress(job_);
+      }
     }
     // The abort may block until the cluster, on this report, has killed the target.
     if (now - progress_time_ >= kMigrationStallTimeout) {
@@ -278,10 +318,14 @@ class MigrationSender : public SupervisorModule {
   virDomainJobInfo job_{};  // Belongs to sampling_ while that is pending.
   std::uint64_t processed_bytes_ = 0;
   MonotonicTime progress_time_;
+  MonotonicTime report_time_;
+  std::uint32_t rate_mib_s_ = 0;  // The latest one that libvirt was given; 0 if unknown.
+  MonotonicTime rate_retry_time_;
   MonotonicTime sample_time_;
   MonotonicTime abort_time_;
   LibvirtCall migration_;
   LibvirtCall sampling_;
+  LibvirtCall rate_change_;
   LibvirtCall abort_;
 };
 

@@ -40,6 +40,7 @@ TEST_F(EvacuationTest, DrainKeepsAVmRunningThatFitsNowhereElse) {
 }
 
 TEST_F(EvacuationTest, DrainMigratesLiveTwoAtATime) {
+  update_settings("max_migrations_per_host: 2");
   for (const char* name : {"a", "b", "c"}) {
     start_vm(name, "r1-h1", 1024, "libvirt_xml: '<domain/>'");
   }
@@ -83,6 +84,7 @@ TEST_F(EvacuationTest, ShutdownMovesByPriorityAndQueuesTheRest) {
 }
 
 TEST_F(EvacuationTest, ShutdownEndsLiveMigrationAfterFifteenMinutes) {
+  update_settings("max_migrations_per_host: 2");
   for (const char* name : {"a", "b", "c"}) {
     start_vm(name, "r1-h1", 1024, "live_migration: true");
   }

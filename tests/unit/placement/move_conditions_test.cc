@@ -77,6 +77,7 @@ TEST_F(MoveConditionsTest, ThrottleAppliesAfterALongTimeInTheQueue) {
 }
 
 TEST_F(MoveConditionsTest, AffinityGroupLeavesWithinTheMigrationLimit) {
+  update_settings("max_migrations_per_host: 2");
   for (int index = 0; index < 6; ++index) {
     start_vm(fmt::format("vm-{}", index), "r1-h1", 1024, "live_migration: true tags: 'x'");
   }
@@ -143,7 +144,7 @@ TEST_F(MoveConditionsTest, AbortedReturnIsRepeated) {
   run_planner();
   fence_host("r1-h1");
   join_host("r1-h1");
-  advance_time(10'000);
+  advance_time(get_state().get_settings().failback_delay_ms());
   settle();
   EXPECT_EQ(locate_vm("a"), "r1-h1");
   EXPECT_FALSE(get_vm("a").drained_from.is_set());
@@ -172,7 +173,7 @@ TEST_F(ColdReturnTest, IsRepeatedIfTheHomeIsFencedBeforeTheVmRuns) {
   advance_time(60'000);
   settle();
   join_host("r1-h1");
-  advance_time(60'000);
+  advance_time(get_state().get_settings().failback_delay_ms());
   settle();
   EXPECT_EQ(locate_vm("a"), "r1-h1");
   EXPECT_FALSE(get_vm("a").drained_from.is_set());

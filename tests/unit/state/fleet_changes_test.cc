@@ -20,6 +20,7 @@ TEST_F(FleetChangesTest, BulkMigrationObeysBothLimits) {
   for (int index = 0; index < 6; ++index) {
     start_vm(fmt::format("vm{}", index), index < 4 ? "r1-h1" : "r1-h2");
   }
+  submit_for_host("report_hypervisor", "r1-h1", "is_responsive: true link_mbit_s: 1000");
   update_settings("max_migrations_per_cluster: 3");
   execute("change_vms { action: MIGRATE vms: 'vm*' to: 'r2-h1' }");
   EXPECT_EQ(get_host("r2-h1").reserved.vcpus, 6);

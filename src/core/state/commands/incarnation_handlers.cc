@@ -9,6 +9,7 @@
 #include "core/state/datastores/datastore_handlers.h"
 #include "core/state/disks/local_storage.h"
 #include "core/state/migration/local_disk_pins.h"
+#include "core/state/probation.h"
 #include "core/state/short_lease.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -91,6 +92,7 @@ void reset_fence_counts_after_outage(Transaction& transaction) {
       Host& host = transaction.get_mutable_host(id);
       host.recent_fence_count = 0;
       host.quarantine_end_ms = 0;
+      host.recent_fault_count = 0;
     }
   }
 }
@@ -190,6 +192,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::Join& command) 
     host.fences.get_mutable().back().watchdog_reason = fence_reason;
   }
   transaction.emit_host_event(ClusterEventKind::kHostJoined, host_id, fence_reason);
+  if (host.recent_fence_count != 0) {
+    begin_probation(transaction, host_id);
+  }
   if (host.recent_fence_count >= kFenceCountForQuarantine) {
     quarantine_host(transaction, host);
   }
@@ -247,11 +252,16 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportHyperviso
     pin_local_disks(transaction, host_id);
     release_unsafe_reservations(transaction, host_id);
   }
+  if (state.find_host(host_id)->link_mbit_s != command.link_mbit_s()) {
+    transaction.get_mutable_host(host_id).link_mbit_s = command.link_mbit_s();
+  }
   if (state.find_host(host_id)->is_hypervisor_unresponsive != command.is_responsive()) {
     return {};
   }
   transaction.get_mutable_host(host_id).is_hypervisor_unresponsive = !command.is_responsive();
-  if (!command.is_responsive()) {
+  if (command.is_responsive()) {
+    begin_probation(transaction, host_id);
+  } else {
     release_reservations(transaction, host_id);
   }
   return {};
@@ -271,6 +281,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportStorage& 
   transaction.emit_host_event(host.has_storage ? ClusterEventKind::kHostStorageRestored
                                                : ClusterEventKind::kHostStorageLost,
                               host_id);
+  if (command.is_reachable()) {
+    begin_probation(transaction, host_id);
+  }
   return {};
 }
 

@@ -92,6 +92,7 @@ void undrain_hosts(Transaction& transaction, const std::set<HostId>& hosts, bool
     host.is_retired = false;
     host.recent_fence_count = 0;
     host.quarantine_end_ms = 0;
+    host.recent_fault_count = 0;
     transaction.emit_host_event(ClusterEventKind::kHostUndrained, id);
   }
   if (restores) {

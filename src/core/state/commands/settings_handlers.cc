@@ -60,6 +60,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings&
     return make_error(ErrorCode::kInvalidArgument,
                       "lease_ms={} must be set in a request of its own", changes.lease_ms());
   }
+  if (changes.has_max_migrations_per_host() && !state.has_feature_version(3)) {
+    QFENCE_RETURN_IF_ERROR(validate_fixed_migration_limits(changes));
+  }
   if (changes.has_on_lease_loss()) {
     for (const Vm& vm : state.get_vms()) {
       QFENCE_RETURN_IF_ERROR(check_pause_mode(state, changes, *vm.spec));

@@ -10,6 +10,7 @@
 #include "core/state/datastores/slot_volume.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
+#include "core/state/probation.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -204,6 +205,9 @@ Status apply_health(Transaction& transaction, DatastoreId id, HostId host,
                                 datastore.get_name() + ": " + attachment.error());
   } else if (previous.health() != Attachment::UNKNOWN) {
     transaction.emit_host_event(ClusterEventKind::kDatastoreRestored, host, datastore.get_name());
+    if (previous.health() == Attachment::LOST) {
+      begin_probation(transaction, host);
+    }
   }
   return {};
 }

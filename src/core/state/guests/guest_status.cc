@@ -118,8 +118,10 @@ std::string describe_guest(const Vm& vm) {
   const cluster_pb::GuestCondition& condition = get_guest_status(vm).condition();
   if (vm.state == VmState::kMigrating &&
       condition.migration_transferred_mib() + condition.migration_remaining_mib() != 0) {
-    return fmt::format("its migration has sent {} MiB, and {} MiB remain",
-                       condition.migration_transferred_mib(), condition.migration_remaining_mib());
+    return fmt::format(
+        "its migration has sent {} MiB, and {} MiB remain{}", condition.migration_transferred_mib(),
+        condition.migration_remaining_mib(),
+        condition.is_migration_congested() ? "; it has slowed down for the lease traffic" : "");
   }
   if (vm.state == VmState::kRunning && get_guest_status(vm).is_release_requested()) {
     return "its release waits for its host to define the domain" +

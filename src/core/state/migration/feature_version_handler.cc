@@ -2,6 +2,7 @@
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/migration/version_2.h"
 #include "core/state/migration/version_3.h"
+#include "core/state/migration_limits.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -29,6 +30,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   if (command.version() >= 3) {
     set_version_3_defaults(settings);
     discard_inspections_without_nvram(transaction);
+  }
+  if (reaches_version_3) {
+    upgrade_migration_limits(metadata.settings);
   }
   settings.MergeFrom(metadata.settings);
   metadata.settings = std::move(settings);

@@ -109,7 +109,8 @@ async function confirmRebalancing() {
     createElement('p', {}, `${running ? 'Rebalancing is in progress.' : 'Only VMs with live_migration move, and none stops.'} `
       + `${formatQuantity(moves.length, 'move')} would take the hosts' load from ${formatRange(before)} to ${formatRange(after)}.`),
     moves.length > 0 && createScrollingTable(['VM', 'From', 'To', 'Method'],
-      moves.map((move) => [move.vm, move.from, move.to, move.live ? 'migration' : 'restart'])),
+      moves.map((move) => [move.vm, move.from, move.to,
+        (move.live ? 'migration' : 'restart') + (move.wait_ms > 0 ? `, after ${Math.ceil(move.wait_ms / 1000)} s of probation` : '')])),
   ];
   if (!isAdmin() || (!running && moves.length === 0)) {
     showDialog('Rebalancing', content);

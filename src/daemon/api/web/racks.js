@@ -40,6 +40,7 @@ function classifyHost(host) {
     [host.failover?.long_lease?.is_fault, 'warning', 'long lease'],
     [host.lease_slack_ms === 0, 'warning', 'lease regained'],
     [(host.lease_slack_ms ?? Infinity) < LOW_SLACK_FRACTION * view.status.lease_ms, 'warning', `slack ${formatDuration(host.lease_slack_ms)}`],
+    [host.probation_ms > 0 && !host.draining && !host.leaving, 'notice', `probation ${formatDuration(host.probation_ms)}`],
     [host.draining || host.leaving, 'notice', host.vm_count > 0 ? 'draining' : 'drained'],
     [host.failover?.hold, 'notice', 'held'],
   ];
