@@ -71,6 +71,8 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Packing in a shortage](placement-packing.md)
 - [Spreading or best fit](placement-spreading.md)
 - [Making room, and rebalancing](rebalancing.md)
+- [Failback](failback.md)
+- [Migrations at the link's speed](migration-scheduling.md)
 - [Starts on slow hosts](slow-hosts.md)
 - [Placement after a restart of the whole cluster](cluster-restart.md)
 - [A start throttle that ends gradually](start-throttle.md)

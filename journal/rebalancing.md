@@ -23,4 +23,5 @@ Rebalancing after a rack has returned, at 80 hosts (`qfence-planning-bench rebal
 We expected the run to equal its preview. It differs by up to 13%, probably because each plan computes the mean and the kept capacity anew. Every rack's loss stayed survivable by capacity.
 
 `auto_rebalance` is off by default, because a migration costs bandwidth and pauses its guest at a time that nobody chose. Once it finds no move, it looks again after 10 s, since a pass visits every VM.
+[Failback](failback.md) has since changed the order of the moves, and [the slots](migration-scheduling.md) their limits.
 Drains ignore `max_migrations_per_cluster`: four at a time would make a rack's drain ten times longer than two for each host.
