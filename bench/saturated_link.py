@@ -151,7 +151,7 @@ def main() -> int:
     parser.add_argument("--buffer-ms", type=int, default=4000)
     parser.add_argument("--guests", type=int, default=12)
     parser.add_argument("--memory-mib", type=int, default=128)
-    parser.add_argument("--long-lease", action="store_true", help="needed for the programs of 0.6.0")
+    parser.add_argument("--long-lease", action="store_true", help="needed for 0.6.0")
     parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
     arguments = parser.parse_args()
     if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:

@@ -39,15 +39,20 @@ Parallel streams for one VM would lift that bound, but libvirt offers them only 
 
 A datagram is late if it is lost, or 100 ms slower than the least round trip; QEMU sends in bursts of 100 ms. Each 500 ms, a fifth of late ones lowers the rate to 85% of the measured speed, and four fifths to 60%.
 
-`bench/saturated_link.py` drains two of six hosts with QEMU guests, which each rewrite about 1 MiB/s. One link with a deep queue carries all migrations, leases and storage traffic. Single runs, at a load of 57 to 79 on 32 cores:
+`bench/saturated_link.py` drains two of six hosts with QEMU guests, which each rewrite about 1 MiB/s. One link with a deep queue carries all migrations, leases and storage traffic. Single runs, at a load of 57 to 128 on 32 cores:
 
 | Link, queue | Guests | Version | Drain; one copy needs | One-way delay: median, p99, longest | Pauses |
 |---|---|---|---|---|---|
 | 200 Mbit/s, 4 s | 8 of 96 MiB | 0.6.0, long lease | 39 s; 32 s | 189, 383, 419 ms | 0 |
 | The same | | Paced, short lease | **65 s**; 32 s | 2, 259, 330 ms | 0 |
 | 1 Gbit/s, 2 s, aggregated rounds | 12 of 256 MiB | Paced, short lease | 45 s; 26 s | 17, 85, 123 ms | 0 |
+| 100 Mbit/s, 8 s | 8 of 64 MiB | 0.6.0, long lease, 4 for each host | 48 s; 43 s | 848, 1,130, 1,177 ms | 0 |
+| The same | | Paced, short lease | **149 s**; 43 s | 0, 235, 386 ms | 0 |
 
-Pacing is slower than 0.6.0 on that slow link. It used 81% of the link instead of 93%. Loopback also reports no speed, so 8 migrations began instead of 4, and each had to resend more pages.
+Pacing is slower than 0.6.0 on the slow links. The first guess was the higher concurrency, but the last two rows have the same. The guests explain it: while they migrated, they completed 0.9 of their 18 disk writes
+a second under 0.6.0, and 14.2 when paced. A starved guest dirties no memory, whereas these 8 dirtied most of the link's 12 MiB/s. Fewer migrations at once would resend less, but a host gives up slots only after a
+migration has met the congestion, so a drain's first ones all begin. Pacing also uses 81 to 85% of the link instead of 93 to 95%.
+0.6.0 did not pause either: TCP's windows bound its queue, and its lease is long.
 
 The first rig shaped the loopback's egress, and showed delays of 2 ms at 99% use. That proved nothing: TCP limits a queue on its own host. The queue is now on ingress, and the senders use Reno.
 
