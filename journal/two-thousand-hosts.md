@@ -37,6 +37,26 @@ From the deadline to the 90% mark, a survivor's machine was 50% idle, and its no
 With 24 shards on the three storage machines, the cluster never came up. Without any VM, each storage machine's network tunnel, which has one core, stayed saturated for 3 minutes, and TCP used 700 to 800 MB.
 Every slot probe took over 2 s, and hosts reported lost storage 2,137 times. The 48,000 connections did not recover by themselves. No logs were kept, so it is unknown whether retries sustained the overload.
 
+## The second run
+
+At 483457e4, on other machines, with 18 shards on six. P1 to P5 held, no other host lost its lease, and the only election followed the fault. Calm requests took 0.23 s at p99.
+
+| seconds after the fault, for 24,011 VMs | half | 90% | 99% | last |
+|---|---|---|---|---|
+| Lease deadline | 11.7 | 11.7 | 11.7 | 11.7 |
+| `Revoke` committed | 13.1 | 13.1 | 13.1 | 13.1 |
+| `Fenced` committed | 16.0 | 17.3 | 17.3 | 17.5 |
+| Start committed | 19.4 | 23.8 | 23.8 | 28.9 |
+| First write | 20.3 | 24.1 | **24.5** | 29.2 |
+| After the heal: joined | 5.6 | 6.9 | 7.4 | 7.6 |
+| After the heal: first lease | 8.5 | 10.0 | 11.3 | **11.5** |
+
+**The p99 is 12.9 s beyond the lease, and the median is worse than in the first run:** 8.6 s against 5.7. I had predicted a p99 of 5 s. The p99 also exceeds 0.6.0's 5.4 s, which had an 8 s lease and other machines.
+The hosts waited for the leader: a survivor's machine was 56% idle. The leader's node thread ran for 46% of the time and waited for a core for 47%, and the hypervisor withheld 26% of its machine, against 5% before.
+Requests and reports were also handled between the entries of the plan, which in the first run had been exclusive. One run cannot separate these causes from the changes. The last VMs were all in one rack, for an unknown cause.
+
+The fence proof followed the `Revoke` by 0.7 s. In the 30 s after the heal, the leader sent 0.8 GB instead of 2.4.
+
 ## Found before the first run
 
 | Cause | Change | Gain |
@@ -52,10 +72,12 @@ background tasks and has cold caches, so it overstates the CPU time: the real le
 |---|---|---|---|---|
 | 2,000 VMs start | 154 to 326 | 530 | 11,300 | 9,100 |
 | Idle | 6 to 10 | 73 | 295 | 6 |
-| 500 requests a second | 106 to 116 | 780 | 4,500 | 6 |
-| The election, 2 s | 8 to 10 | 3,000 | 220 | 5 |
+| 500 requests a second | 80 to 116 | 780 | 4,500 | 6 |
+| The election, 2 s | 8 to 11 | 3,000 | 220 | 5 |
+| Probes, marks and the `Revoke`, 9.9 s | 128 | 1,400 | 3,900 | 770 |
 
-Two runs did not get further: the simulator's shards had the addresses of hosts 1,000 and above, so the hosts stayed on the long lease.
+The ranges are of three runs. In the last row the leader's lease thread used 51% of a core. That row is of one run: in the others, the simulator's shards had the addresses of hosts 1,000 and above, and were cut off with them.
+No run was continued through the recovery.
 
 ## The backlog
 
@@ -68,7 +90,8 @@ in a round of its own: a simulated rack of nine then cost ten times its backlog.
 ## What stands in the way of 2 s
 
 - The voters' reports are quadratic. Ranges of hosts with equal times would shrink a rack's report from six datagrams to one, but change the lease protocol.
-- The leader appends 1,024 fences or starts in a step, to keep it short, and plans only after the last fence. 24,000 of each took 4.8 s, at 56% of a core. Its profile is flat: `malloc`, page faults and cache misses.
+- The leader appends 1,024 fences or starts in a step, to keep it short, and plans only after the last fence. 24,000 of each took 4.8 and 10 s, with about half a core. Its profile is flat: `malloc`, page faults and cache misses.
+  Each step also handles every waiting request and report. Holding those until a recovery's entries are appended is the first thing to try.
 - Each replica needs about 15 us for each VM from the revocation to the start, or 1.8 s on these machines.
 - A relocation without a destination visits every host twice: 20% of the leader's time under this load.
 
