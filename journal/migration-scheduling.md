@@ -11,7 +11,7 @@ A host has slots for each direction: its link's speed over one stream's 400 MiB/
 |---|---|
 | A higher fixed count | 8 streams on 1 Gbit/s give each 13 MiB/s, and a busy guest never converges. |
 | A count that follows the measured throughput | Not built. The leader would need each host's samples, and a preview could not tell a duration. |
-| A source's slot and the target's end together, at the source's exit | A host then had 7 targets that had not yet written, with 4 slots. A target now keeps its slot until it has resumed. |
+| A source's slot and the target's end together, at the source's exit | A host then had 7 targets that had not yet written, with 4 slots. A target now keeps its slot until it has resumed. Its first write can still follow the next target's launch by some milliseconds. |
 
 The rebalancer stopped at the first move without a free slot. It now passes that move, and those that depend on it.
 
