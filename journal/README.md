@@ -60,6 +60,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Representation of the replicated state](cluster-state.md)
 - [The cost of applying a recovery](cluster-apply-cost.md)
 - [Large states: parse once, and work off the fencing thread](large-states.md)
+- [Definitions apart from the hot state](stored-definitions.md)
 - [Planning on a copy, and incremental admission](planning-on-a-copy.md)
 - [The feature version](feature-version.md)
 - [Checks before a request is stored](admission.md)
