@@ -128,3 +128,16 @@ host on a loaded machine can exceed.
 | Each retry on a dead host's NFS lock was a whole launch | The supervisor tests the lock first. |
 | An open that a dead host's delegation blocked counted as a hung launch | It counts as a held lock after 4 s. No later run met such a delegation. |
 | Once, the first launches of all three NFS hosts made no progress for 30 s | We suspected delegations. The client's trace points showed `NFS4ERR_GRACE` for each lock test: the new server had logged that it skips its NFSv4 grace period, but lockd has its own. The testbed now ends that one. |
+
+## The full suite at 0.7.0
+
+It has still not run as a whole. These cases ran one at a time without AppArmor, at a load average of 57 to 115, on builds of the last day.
+
+| case | result |
+|---|---|
+| `longest-silence partial-faults power-loss-after-silence` on each storage; `nfs-full-export` | Passed ([figures](short-lease-tolerances.md)) |
+| `iscsi minority-silences fence-without-answer`, before that entry's changes | Passed |
+| `nfs freeze-hazard late-image-writes`; `ceph late-nvram-on-nfs` | Passed. In the first, a successor's write failed once after the old host's return, which put its host on the long lease. We suspect that the old libvirtd restored the image's owner. |
+| `iscsi restore`, now on LVM | Failed twice, because the scenario was outdated. The other hosts fenced the old one on the short lease before they lost their power, and a restore now disables a VM on a block device without `--trust-backup-disks`. It then passed, with 118.6 s to the first write. |
+| `iscsi-slot-volumes` | Its new step first waited for the state `error`, which follows only after every restart. It passed once it waited for the refusal. |
+| `iscsi-closing-session` | Failed as expected: [testbed-6](bugs/bug-testbed-6.md) |
