@@ -75,9 +75,12 @@ background tasks and has cold caches, so it overstates the CPU time: the real le
 | 500 requests a second | 80 to 116 | 780 | 4,500 | 6 |
 | The election, 2 s | 8 to 11 | 3,000 | 220 | 5 |
 | Probes, marks and the `Revoke`, 9.9 s | 128 | 1,400 | 3,900 | 770 |
+| The fences, 0.07 s | 150 | 760 | 4,900 | 0 |
+| The starts, 0.45 s | 75 | 690 | 4,600 | 3,300 |
+| The rejoin, 0.86 s | 151 | 1,400 | 33,000 | 50 |
 
-The ranges are of three runs. In the last row the leader's lease thread used 51% of a core. That row is of one run: in the others, the simulator's shards had the addresses of hosts 1,000 and above, and were cut off with them.
-No run was continued through the recovery.
+The ranges are of three runs. During the probes the leader's lease thread used 51% of a core. The last four rows are of one run: in the others, the simulator's shards had the addresses of hosts 1,000 and above, and were cut off with them.
+Computation takes no virtual time, so the protocol alone recovers the VMs after 12.4 s, and rejoins in 0.9 s.
 
 ## The backlog
 

@@ -68,8 +68,10 @@ class StartBalancer {
     const std::int64_t final_budget = std::max<std::int64_t>(0, step_budget_ - kMaxStepsPerAttempt);
     const auto entry = std::ranges::find_if(hosts_by_density_, [&](const auto& candidate) {
       const HostIndex destination = candidate.second;
-      if (step_budget_ <= final_budget || --step_budget_ <= 0 ||
-          get_density(destination, 1) >= source_density) {
+      if (step_budget_ <= final_budget) {
+        return false;
+      }
+      if (--step_budget_ <= 0 || get_density(destination, 1) >= source_density) {
         return false;
       }
       if (!is_exchange) {
