@@ -67,6 +67,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Storage that a VM writes beside its images](secondary-storage.md)
 - [A bulk restart and its preview](bulk-restart-order.md)
 - [Returns after several drains, and a failure during a drain](drain-history.md)
+- [Refused drains, rolls, and the stop of all VMs](rolling-maintenance.md)
 - [Hosts report what they offer](host-offers.md)
 - [One problem and one solver for every placement](placement-solver.md)
 - [Packing in a shortage](placement-packing.md)

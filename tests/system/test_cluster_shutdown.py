@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+
 from libvirt_guests import add_vm, create_file_guest, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -28,7 +30,8 @@ def get_placement(lab):
     return {name: (vm["enabled"], vm["state"], vm["host"]) for name, vm in lab.get_vms().items()}
 
 
-def test_stopped_vms_return_in_order_after_a_power_off(start_lab):
+@pytest.mark.parametrize("awaits_joins", [True, False])
+def test_stopped_vms_return_in_order_after_a_power_off(start_lab, awaits_joins):
     lab = start_lab(make_tiers())
     assert lab.run_cli("vm", "disable", "batch-2", "--wait").returncode == 0
     placement, revision = get_placement(lab), lab.get_json("/v1/status")["revision"]
@@ -40,6 +43,9 @@ def test_stopped_vms_return_in_order_after_a_power_off(start_lab):
     lab.inject("shutdown", hosts=["all"])
     wait_until(lambda: not any(host.get_processes() for host in lab.hosts.values()))
     lab.inject("restart", hosts=["all"])
+    if awaits_joins:
+        wait_until(lambda: all(host["state"] == "online" and host["incarnation"] == 2
+                               for host in lab.get_hosts("r1").values()))
     assert {vm["state"] for vm in lab.get_vms("r1").values()} == {"stopped"}
     assert "qfence cluster start-vms" in lab.run_cli("status").stdout
 
