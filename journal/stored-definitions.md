@@ -5,7 +5,7 @@
 After [large states](large-states.md), 100,000 VMs of 10 KiB still missed every target. The XML was a field of the protobuf `VmSpec`, so each edit copied it several times on the leader,
 and each restart, catch-up and replica parsed it. Three kinds of step exceeded 50 ms, and admission control served 440 requests a second.
 
-All figures are single runs on 32 shared cores with a load average of 50 to 120. That doubles CPU times, mostly through cache misses, and wall times more. The versions were not alternated.
+All figures are single runs on 32 shared cores with a load average of 50 to 140. That doubles CPU times, mostly through cache misses, and wall times more. The versions were not alternated.
 
 ## How to share the XML
 
