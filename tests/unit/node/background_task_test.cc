@@ -2,6 +2,7 @@
 #include "core/log/compression.h"
 #include "core/log/snapshot_codec.h"
 #include "simulation/instrumentation.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/node/running_cluster.h"
 
 namespace qfence {
@@ -142,6 +143,14 @@ TEST(BackgroundTaskTest, CandidateAppliesALargeUncommittedEntryInATaskBeforeItLe
   const auto probes = take_reached_probes();
   EXPECT_GE(std::ranges::count(probes, "node_election_awaits_task"), 1);
   EXPECT_GE(std::ranges::count(probes, "node_prepared_entry_applied"), 1);
+}
+
+TEST(BackgroundTaskTest, KnownIssueRequestThatIsEvaluatedForLongerThanItsTimeoutTakesEffect) {
+  RunningCluster cluster({.daemon = make_slow_tasks(9s)});
+  cluster.submit_change(cluster.find_leader(), make_large_inventory(20));
+  cluster.advance_time(30s);
+  CHECK_KNOWN_ISSUE(cluster.get_state().find_vm("guest-0") != nullptr,
+                    "the request expires while the leader evaluates it");
 }
 
 TEST(SnapshotCodecTest, CompressesSeveralSegmentsOnlyFromFeatureVersion3) {
