@@ -160,7 +160,7 @@ void measure_plans(const StepOptions& options, double utilization, StageTable& t
              state.count_vms(VmState::kQueued));
   QFENCE_CHECK(state.count_vms(VmState::kStarting) > 0 && state.check_invariants(),
                "the recovery has failed");
-  cluster.commit_change(parse_command("drain_host { selectors: 'r3' }"));
+  cluster.commit_change(parse_command("drain_host { selectors: 'r3' force: true }"));
   finish_stage("drain another");
   cluster.check_replicas_agree();
 }
