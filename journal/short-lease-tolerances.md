@@ -10,7 +10,7 @@ All figures below are from three emulated hosts without AppArmor, or from the la
 | Miss | Cause | Change |
 |---|---|---|
 | On iSCSI, a host needed 9 s after a stall to regain the short lease | Its report that the datastore was lost was committed just after the stall, and ended the slot writer. A new one started only once the kernel's sessions had logged in again, and needed 3 s. | A lost datastore no longer ends the writer, whose own probes decide. Four stalls before: 3.9, 5.7, 6.8 and 7.3 s. After: see the table below. |
-| 10.8 s instead of 7 on Ceph, with a delay of 4.5 s | Not reproduced: the unchanged code took 6.8 s. The leader's first probe did start a new Ceph client, and one probe of over 2 s costs 5 s. With a stopped monitor, that client never connects. | The first session uses the helper's connected client, and marks a slot without a monitor. |
+| 10.8 s instead of 7 on Ceph, with a delay of 4.5 s | Not reproduced: the unchanged code took 6.8 s. The leader's first probe did start a new Ceph client, and one probe of over 2 s costs 5 s. With a stopped monitor, that client never connects. | The first session uses the helper's connected client, and marks a slot without a monitor. One run then took 6.7 s. |
 | 13.7 s instead of 12.5 in the lab, 5 s after a storage outage of all hosts | Not reproduced. Four runs of 80 hosts took 12.0, 12.1, 12.2 and 12.6 s, the last with the leader as the victim. Each host was on the short lease 1.5 s after the outage. The simulator met 12.5 s in 18 runs. | None. A `Revoke` now names a store that answered its probes late, so a repetition would show whether that was the cause. |
 | `fence-without-answer` missed P3 | Not reproduced: the start was issued 6.9 s after the storage's return, and the guest wrote after 25 s. We had suspected the probes' reads of sysfs. The helper used 12% of an emulated core, and `qfenced` 36%. | None. The failed run's launch had timed out under emulation ([testbed-5](bugs/bug-testbed-5.md)). |
 

@@ -140,4 +140,5 @@ It has still not run as a whole. These cases ran one at a time without AppArmor,
 | `nfs freeze-hazard late-image-writes`; `ceph late-nvram-on-nfs` | Passed. In the first, a successor's write failed once after the old host's return, which put its host on the long lease. We suspect that the old libvirtd restored the image's owner. |
 | `iscsi restore`, now on LVM | Failed twice, because the scenario was outdated. The other hosts fenced the old one on the short lease before they lost their power, and a restore now disables a VM on a block device without `--trust-backup-disks`. It then passed, with 118.6 s to the first write. |
 | `iscsi-slot-volumes` | Its new step first waited for the state `error`, which follows only after every restart. It passed once it waited for the refusal. |
+| `ceph slot-wins early-power-loss` with a delay of 4.5 s | Passed |
 | `iscsi-closing-session` | Failed as expected: [testbed-6](bugs/bug-testbed-6.md) |

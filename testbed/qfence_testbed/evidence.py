@@ -3,7 +3,7 @@
 import csv
 import json
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 
@@ -26,11 +26,21 @@ def write_evidence(directory: Path, inventory: Table) -> None:
     records = [record for record in read_records(directory / "work/records.csv")
                if record.time_ns <= inventory["end_ns"]]
     if inventory.get("has_block_jobs"):
-        first_records: dict[tuple[int, int], Record] = {}
-        for record in records:
-            first_records.setdefault((record.instance, record.sequence), record)
-        records = list(first_records.values())
+        records = list(drop_copied_records(records))
     _write_rows(directory / "writes.csv", records, Evidence(directory).placements)
+
+
+def drop_copied_records(records: Iterable[Record]) -> Iterator[Record]:
+    """A block job writes records again. After a successor's first write, that is a late one."""
+    sequences: dict[tuple[str, int], set[int]] = {}
+    newest_instances: dict[str, int] = {}
+    for record in records:
+        if (key := (record.disk, record.instance)) not in sequences:
+            sequences[key], newest_instances[record.disk] = set(), record.instance
+        if (record.sequence not in sequences[key]
+                or newest_instances[record.disk] != record.instance):
+            yield record
+        sequences[key].add(record.sequence)
 
 
 def _write_leases(path: Path, sources: Iterable[Path]) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from qfence_lab.errors import LabError
+from qfence_lab.json_lines import parse_rows
 
 from ..guests import format_definition
 from ..machine import Machine
@@ -214,6 +215,11 @@ def _check_disk_on_slot_volume(testbed: Testbed) -> None:
     wait_until(lambda: "is the slot_volume" in testbed.run_qfence("vm", "show", "alias"),
                "the start of the VM alias is refused", 120)
     testbed.run_qfence("vm", "disable", "alias", "--wait")
+    states = {row["state"] for path in testbed.work_directory.glob("*-events.jsonl")
+              for row in parse_rows(path.read_bytes())
+              if row["type"] == "vm" and row["vm"] == "alias"}
+    if "starting" not in states or "running" in states:
+        raise LabError(f"the VM alias had states={sorted(states)}; expected only refused starts")
     testbed.run_qfence("vm", "remove", "alias")
 
 
