@@ -42,12 +42,13 @@ std::size_t PriorityTiers::get_tier(std::uint32_t priority) const {
   return std::max<std::ptrdiff_t>(above - tiers_.begin() - 1, 0);
 }
 
+// Tier 0 counts every VM, so it is no upper tier, and ends this loop and that of record_move().
 bool PriorityTiers::would_concentrate(const RackMove& move) const {
   if (move.source_rack == move.destination_rack) {
     return false;
   }
   const std::int64_t destination_mib = rack_memory_mib_[move.destination_rack];
-  for (std::size_t index = move.tier + 1; index-- > 0 && is_upper_tier(index);) {
+  for (std::size_t index = move.tier; is_upper_tier(index); --index) {
     const Tier& tier = tiers_[index];
     const std::int64_t count = tier.rack_counts[move.destination_rack] + move.vm_count;
     if ((count - 1) * total_memory_mib_ >= tier.vm_count * destination_mib) {
@@ -58,7 +59,7 @@ bool PriorityTiers::would_concentrate(const RackMove& move) const {
 }
 
 void PriorityTiers::record_move(const RackMove& move) {
-  for (std::size_t index = move.tier + 1; index-- > 0 && is_upper_tier(index);) {
+  for (std::size_t index = move.tier; is_upper_tier(index); --index) {
     tiers_[index].rack_counts[move.source_rack] -= move.vm_count;
     tiers_[index].rack_counts[move.destination_rack] += move.vm_count;
   }
