@@ -13,6 +13,7 @@ import threading
 import time
 from pathlib import Path
 
+from qfence_lab.boot_load import HEARTBEAT_OFFSET, BootLoad, build_replay_image
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import LiveLab, wait_until
 
@@ -20,6 +21,7 @@ CHECKS = {"db": "exec:/usr/lib/postgresql/15/bin/pg_isready", "app": "exec:test 
 MAX_ERROR_S = 2
 BOOT_TIMEOUT_S = 600
 LOAD_DURATION_S = 30
+BUSY_GUEST_REQUEST_RATE = 330  # Its boot then takes 77 s.
 
 
 class CommitObserver:
@@ -68,8 +70,7 @@ def make_domain_xml(role: str, guest_directory: Path, serial_port: int, local_po
 </domain>"""
 
 
-def add_guests(lab: LiveLab, guest_directory: Path, observers: dict[str, CommitObserver],
-               has_order: bool) -> None:
+def add_guests(lab: LiveLab, guest_directory: Path, observers: dict[str, CommitObserver]) -> None:
     link_ports = [find_free_port(), find_free_port()]
     vms = []
     for index, (role, check) in enumerate(CHECKS.items()):
@@ -79,26 +80,55 @@ def add_guests(lab: LiveLab, guest_directory: Path, observers: dict[str, CommitO
         xml = make_domain_xml(role, guest_directory, observers[role].socket.getsockname()[1],
                               link_ports[index], link_ports[1 - index])
         vms.append({"name": role, "memory_mib": 1024, "vcpus": 2,
-                    "priority": 900 - 400 * index, "ready_check": check, "libvirt_xml": xml})
-    rules: list[dict[str, object]] = [{"name": "host", "kind": "affinity", "vms": list(CHECKS)}]
-    if has_order:
-        rules.append({"name": "order", "kind": "start_after", "vms": ["app"], "after": ["db"]})
+                    "ready_check": check, "libvirt_xml": xml})
+    rules = [{"name": "host", "kind": "affinity", "vms": list(CHECKS)},
+             {"name": "order", "kind": "start_after", "vms": ["app"], "after": ["db"]}]
     exchange = lab.send_request("POST", "/v1/vms/apply", {"vms": vms, "rules": rules})
     if not exchange.is_ok:
         sys.exit(str(exchange.get_outcome()))
 
 
-def is_throttled(lab: LiveLab, name: str) -> bool:
-    return "boot admission" in (lab.get_vms()[name]["reason"] or "")
+def add_busy_guest(lab: LiveLab, guest_directory: Path) -> None:
+    """It replays a boot slowly, and meanwhile fills max_boots_per_datastore=1."""
+    image = bytearray(build_replay_image(BootLoad("after_crash")))
+    image[HEARTBEAT_OFFSET] = 1
+    disk_path = guest_directory / "busy.raw"
+    disk_path.write_bytes(image)
+    disk_path.chmod(0o666)
+    xml = f"""<domain type='qemu'><name>busy</name><memory unit='MiB'>16</memory>
+  <os><type arch='x86_64' machine='pc'>hvm</type></os>
+  <devices><disk type='file'><driver name='qemu' type='raw'/><source file='{disk_path}'/>
+    <iotune><total_iops_sec>{BUSY_GUEST_REQUEST_RATE}</total_iops_sec></iotune>
+    <target dev='vda' bus='virtio'/></disk></devices></domain>"""
+    vm = {"name": "busy", "memory_mib": 16, "vcpus": 1, "priority": 1000, "ha": False,
+          "libvirt_xml": xml}
+    exchange = lab.send_request("POST", "/v1/vms/apply", {"vms": [vm]})
+    if not exchange.is_ok:
+        sys.exit(str(exchange.get_outcome()))
+    wait_until(lambda: lab.get_vms()["busy"]["state"] == "running")
 
 
-def measure_failover(lab: LiveLab, observers: dict[str, CommitObserver], number: int,
-                     has_order: bool) -> bool:
+def measure_throttle(lab: LiveLab) -> None:
+    def is_throttled() -> bool:
+        return "boot admission" in (lab.get_vms()["db"]["reason"] or "")
+
+    wait_until(is_throttled, description="the throttle of db")
+    start_time_s = time.time()
+    wait_until(lambda: not is_throttled(), BOOT_TIMEOUT_S, "the release of db")
+    release_time_s = time.time()
+    wait_until(lambda: lab.get_vms()["db"]["readiness"] == "ready", BOOT_TIMEOUT_S)
+    print(f"db was throttled for {release_time_s - start_time_s:.1f} s, and ready "
+          f"{time.time() - release_time_s:.1f} s later.", flush=True)
+    lab.run_cli("cluster", "set", "max_boots_per_datastore=0")
+
+
+def measure_failover(lab: LiveLab, observers: dict[str, CommitObserver], number: int) -> bool:
     """Prints the times of one failover, and returns whether they are correct."""
     def wait_for_commits(count: int) -> None:
         wait_until(lambda: all(len(observer.commit_times_s) == count
                                for observer in observers.values())
-                   and all(vm["readiness"] == "ready" for vm in lab.get_vms().values()),
+                   and all(vm["readiness"] == "ready" for name, vm in lab.get_vms().items()
+                           if name in CHECKS),
                    BOOT_TIMEOUT_S, f"commit {count} of each guest")
 
     wait_for_commits(number)
@@ -108,11 +138,6 @@ def measure_failover(lab: LiveLab, observers: dict[str, CommitObserver], number:
     forecasts_ms = {row["vm"]: row["predicted_ready_ms"] for row in plan["placements"]}
     crash_time_s = time.time()
     lab.inject("crash", hosts=[host])
-    if not has_order:
-        wait_until(lambda: is_throttled(lab, "app"), BOOT_TIMEOUT_S, "the throttle of app")
-        print(f"app is throttled after {time.time() - crash_time_s:.1f} s")
-        wait_until(lambda: not is_throttled(lab, "app"), BOOT_TIMEOUT_S, "the release of app")
-        print(f"app is released after {time.time() - crash_time_s:.1f} s")
     wait_for_commits(number + 1)
     incident = lab.get_json("/v1/incidents/latest")
     fault_s = incident["incident"]["fault_time_ms"] / 1000 - crash_time_s
@@ -129,8 +154,7 @@ def measure_failover(lab: LiveLab, observers: dict[str, CommitObserver], number:
               f"{errors_s[-1]:+7.2f}{fault_s + forecasts_ms[role] / 1000:10.2f}")
     print(lab.run_cli("incident", "show").stdout, flush=True)
     lab.inject("restart", hosts=[host])
-    key = "started_ms" if has_order else "ready_ms"
-    is_ordered: bool = rows["app"][key] >= rows["db"]["ready_ms"]
+    is_ordered: bool = rows["app"]["started_ms"] >= rows["db"]["ready_ms"]
     return is_ordered and all(abs(error_s) <= MAX_ERROR_S for error_s in errors_s)
 
 
@@ -140,7 +164,7 @@ def main() -> int:
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--failover-count", type=int, default=1)
     parser.add_argument("--throttle", action="store_true",
-                        help="start both guests at once, under max_boots_per_datastore=1")
+                        help="throttle the database's first boot, behind another guest's")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)
     observers = {role: CommitObserver() for role in CHECKS}
@@ -148,8 +172,12 @@ def main() -> int:
                                    max_boots_per_datastore=int(options.throttle)),
                   options.output_directory)
     try:
-        add_guests(lab, options.guest_directory.resolve(), observers, not options.throttle)
-        results = [measure_failover(lab, observers, number, not options.throttle)
+        if options.throttle:
+            add_busy_guest(lab, options.guest_directory.resolve())
+        add_guests(lab, options.guest_directory.resolve(), observers)
+        if options.throttle:
+            measure_throttle(lab)
+        results = [measure_failover(lab, observers, number)
                    for number in range(1, options.failover_count + 1)]
         return 0 if all(results) else 1
     finally:

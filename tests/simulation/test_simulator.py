@@ -117,6 +117,12 @@ def test_packet_loss_does_not_restart_the_timer_of_a_service_link_handover():
     assert result.returncode == 0, result.stdout
 
 
+@pytest.mark.parametrize("seed", [12517, 12732, 13599])
+def test_guest_with_a_deep_queue_starves_no_due_boot_loader(seed):
+    result = run_simulator("--only", "boot-storms", "--seed", seed)
+    assert result.returncode == 0, result.stdout
+
+
 def test_seeds_replay_exactly_on_any_number_of_threads():
     traces = [run_simulator("--seed", 7, "--trace").stdout for _ in range(2)]
     assert "FAULT" in traces[0]

@@ -135,6 +135,7 @@ BootDirectives BootAgent::update_boots(const ClusterState& state, const Host& ho
 BootLoad BootAgent::get_load(VmId vm, const TrackedBoot& boot) {
   BootLoad load = boot.meter.get_load();
   load.vm = vm;
+  load.is_due = boot.is_due;
   load.remaining_time =
       boot.deadline_age.value_or(from_milliseconds(kBootAdmissionDeadlineMs)) - load.age;
   return load;

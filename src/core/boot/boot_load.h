@@ -25,6 +25,7 @@ struct BootLoad {
   bool is_throttled = false;
   bool is_busy = false;        // It loads the storage, or would without its throttle.
   bool is_overdue = false;     // It has been busy for so long that no other boot waits for it.
+  bool is_due = false;         // Its host has released it for its first write.
   bool needs_release = false;  // A longer throttle could cause timeouts in the guest.
 
   bool operator==(const BootLoad&) const = default;

@@ -25,6 +25,7 @@ boot_pb::Load encode_boot_load(const BootLoad& load) {
   message.set_is_throttled(load.is_throttled);
   message.set_is_busy(load.is_busy);
   message.set_is_overdue(load.is_overdue);
+  message.set_is_due(load.is_due);
   message.set_needs_release(load.needs_release);
   return message;
 }
@@ -44,6 +45,7 @@ BootLoad decode_boot_load(const boot_pb::Load& message) {
           .is_throttled = message.is_throttled(),
           .is_busy = message.is_busy(),
           .is_overdue = message.is_overdue(),
+          .is_due = message.is_due(),
           .needs_release = message.needs_release()};
 }
 

@@ -66,7 +66,9 @@ void BootMeter::handle_sample(const BootIoSample& sample) {
                                                      read_depth + write_depth >= kBusyDepth;
   load_.is_busy = is_active || !is_measurable;
   const Duration known_time = has_gap ? 0s : interval;
-  idle_time_ = is_active ? 0s : idle_time_ + known_time;
+  // A guest whose firmware or kernel is slow to read does not lose its turn meanwhile.
+  const bool awaits_turn = previous.is_throttled && !load_.has_written;
+  idle_time_ = is_active || awaits_turn ? 0s : idle_time_ + known_time;
   const bool has_written = load_.has_written;
   if (!previous.is_throttled) {
     free_time_ += known_time;

@@ -61,17 +61,17 @@ std::vector<VmId> BootScheduler::choose_throttled_vms(std::vector<Boot> boots, M
   update_excess_latencies(boots);
   due_time_ = std::max(due_time_, now + estimate_time_to_first_writes(boots));
   const auto is_due = [&](const Boot& boot) {
-    return get_throttle_allowance(boot.load, due_time_ - now) <= 0s;
+    return boot.load.is_due || get_throttle_allowance(boot.load, due_time_ - now) <= 0s;
   };
   // A boot loader has one request pending, so one guest with a deep queue can starve it. Until the
   // due guests have written, no other has a claim on the storage.
-  const bool has_due_loaders = hard_limit == 0 && std::ranges::any_of(boots, [&](const Boot& boot) {
-                                 return is_loading(boot) && boot.load.remaining_time > 0s &&
-                                        is_due(boot) &&
-                                        (first_write_request_count_ == 0 ||
-                                         static_cast<double>(boot.load.request_count) <
-                                             kMaxLoaderCostFactor * first_write_request_count_);
-                               });
+  const auto is_due_loader = [&](const Boot& boot) {
+    return is_loading(boot) && is_due(boot) && boot.load.remaining_time > 0s &&
+           (first_write_request_count_ == 0 ||
+            static_cast<double>(boot.load.request_count) <
+                kMaxLoaderCostFactor * first_write_request_count_);
+  };
+  const bool has_due_loaders = hard_limit == 0 && std::ranges::any_of(boots, is_due_loader);
   const auto is_exempt = [&](const Boot& boot) {
     return !boot.load.is_busy || (boot.load.is_overdue && !has_due_loaders);
   };
@@ -87,15 +87,18 @@ std::vector<VmId> BootScheduler::choose_throttled_vms(std::vector<Boot> boots, M
   const auto is_released = [&](const Boot& boot) {
     return !is_adaptive || is_due(boot) || (boot.load.needs_release && !has_due_loaders);
   };
+  // P3 does not rest on the estimate, which a leader change can distort.
+  const bool holds_writers = has_due_loaders && std::ranges::any_of(loads, &BootLoad::is_throttled);
+  // The released boots fill the window first.
   auto admitted_count = static_cast<double>(std::ranges::count_if(boots, is_released));
   std::size_t free_count = 0;
   std::vector<VmId> throttled_vms;
   for (const Boot& boot : boots) {
     const double window =
         boot.priority == boots.front().priority ? windows.first_priority : windows.lower_priority;
-    const bool stays_throttled = has_due_loaders && boot.load.has_written && boot.load.is_throttled;
-    const bool is_admitted = is_released(boot) || is_exempt(boot) ||
-                             (!stays_throttled && admitted_count++ < std::round(window));
+    const bool is_admitted =
+        is_released(boot) || is_exempt(boot) ||
+        (!(holds_writers && boot.load.has_written) && admitted_count++ < std::round(window));
     if (is_admitted && (hard_limit == 0 || free_count < hard_limit)) {
       ++free_count;
     } else {
@@ -217,9 +220,15 @@ BootScheduler::Windows BootScheduler::compute_windows(const std::vector<Boot>& b
   }
   const double first_window =
       final_count <= final_fraction * peak_count ? std::max(window, final_count) : window;
-  return {first_window,
-          has_top_boots ? std::max({1.0, kLowerPriorityStormFraction * peak_count, spare_window})
-                        : first_window};
+  if (!has_top_boots) {
+    return {first_window, first_window};
+  }
+  // Launches and phases of low throughput can inflate the saturating count for a few seconds.
+  const double max_lower_window = estimator_.has_seen_queue()
+                                      ? std::max(kMinStormFraction * peak_count, independent_count)
+                                      : peak_count;
+  return {first_window, std::max({1.0, kLowerPriorityStormFraction * peak_count,
+                                  std::min(spare_window, max_lower_window)})};
 }
 
 }  // namespace qfence

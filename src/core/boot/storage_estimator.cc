@@ -61,6 +61,8 @@ void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
   const auto median = latencies_s.begin() + (std::ssize(latencies_s) - 1) / 2;
   std::ranges::nth_element(latencies_s, median);
   round.latency_s = *median;
+  min_latency_s_ = std::min(min_latency_s_, round.latency_s);
+  max_latency_s_ = std::max(max_latency_s_, round.latency_s);
   rounds_.push_back(round);
   if (rounds_.size() > kRoundCount) {
     rounds_.pop_front();
@@ -152,10 +154,11 @@ bool StorageEstimator::update_base_latency() {
   max_request_rate_ = std::max(max_request_rate_, rounds_.back().request_rate);
   max_byte_rate_ = std::max(max_byte_rate_, rounds_.back().byte_rate);
   const bool is_assumed = estimate_.base_latency_s == 0;
+  const bool is_below_assumption = get_base_latency_s() < kAssumedBaseLatencyS;  // As by a cache.
   const auto is_unsaturated = [&](const Round& round) {
     const double limit = kUnsaturatedUtilization * round.reported_count / round.started_count;
     // Replicated writes can saturate a storage at a fraction of the throughput of its reads.
-    return (!is_assumed || round.write_depth < round.boot_count) &&
+    return (is_below_assumption || round.write_depth < round.boot_count) &&
            round.request_rate < limit * max_request_rate_ &&
            round.byte_rate < limit * max_byte_rate_;
   };

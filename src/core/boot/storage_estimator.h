@@ -37,6 +37,8 @@ class StorageEstimator {
   double get_base_latency_s() const;
   // A number of boots that have recently run together without slowing each other, or zero.
   double get_independent_count() const { return hold_round_count_ > 0 ? independent_count_ : 0; }
+  // Whether the latency of this storm has varied so much that its boots must have queued.
+  bool has_seen_queue() const { return max_latency_s_ > 2 * min_latency_s_; }
   // The median read latency of the latest round that had reads, or zero.
   double get_latency_s() const { return rounds_.empty() ? 0 : rounds_.back().latency_s; }
 
@@ -69,6 +71,8 @@ class StorageEstimator {
   StorageEstimate estimate_;
   std::deque<Round> rounds_;  // The recent ones that had reads, oldest first.
   std::size_t rate_round_count_ = 0;
+  double min_latency_s_ = 1e9;
+  double max_latency_s_ = 0;
   double max_request_rate_ = 0;
   double max_byte_rate_ = 0;
   std::optional<Trial> trial_;
