@@ -112,11 +112,62 @@ The final controller, with that load corrected, on 80 hosts with 200 striped boo
 | On | 35.3, 38.2, 46.2 | 42.5, 69.8, 79.2 | 64.9, 80.0, 81.5 | 78 |
 
 Counted from the first start, at about 13.5 s, the limits are 21 and 70 s. The last VM needs 0.97 times its limit, and the latency is a seventh. The top priority's p90 needs 1.17 times its limit,
-but **its last VM 1.55 times**; we did not examine why.
+but **its last VM 1.55 times**.
+
+## The top priority's tail
+
+The records of that run were not kept, so the cause below is the model's, and not a measurement. The model got replicated writes on striped servers, TCP retransmissions, and hosts that are short of CPU time.
+Each cell is the top priority's p90 and its last VM, as multiples of the limit, with the controller of that run.
+
+| suspect | model | p90; last |
+|---|---|---|
+| Latency spread over servers, and the feedback's delay | Four servers, three replicas, 1 to 4 ms | 1.15 to 1.19; 1.15 to 1.20 |
+| Retransmissions | 0.5% and 2% of the queued requests | 1.16, 1.22; 1.19, 1.29 |
+| **Uneven hosts** | Every 15th guest needs 3 or 5 ms of CPU time for each request | **1.12 to 1.14; 1.33 to 1.66** |
+| Lower priorities too early | The lab's storm with a base latency of 2 ms | 1.81; 1.83 |
+
+Only uneven hosts give the measured shape, and those machines had hosts that lost 48% of their time. Ranking by progress made it worse: a slow guest had the least, and so went last.
+The last row fits the loaded lab's 1.9. There the top priority alone needs 1.49 times the limit, because its serial reads cannot fill the storage.
+
+Two families served for tuning: 40 Ceph-like storms with slow hosts, and 100 random ones (20 to 300 guests, any storage). The cells are the median and the p90 of the top priority's last VM in the first family.
+Each row adds one change to the second row, unless it says otherwise.
+
+| change | top priority | other effect | kept |
+|---|---|---|---|
+| None | 1.48; 1.85 | | |
+| Lower priorities get 1.15 times the saturating count and 2%, not 1.5 and 5%; pending writes count as busy | 1.46; 1.71 | The lab's 1.83 becomes 1.61, and its last VM 1.07 instead of 1.04. | yes |
+| The latest start first | | Helps only if a slow host also launches late. | no |
+| Running boots first, then the least progress | 1.34; 1.73 | Deep queues accumulate, and end together: a p99 of up to 1.2 times that without admission. | no |
+| 30% of the window for the least progress | 1.35; 1.63 | | no |
+| **Boots with a latency above the round's median first** | 1.32; 1.62 | The storm's last VM: 1.08 instead of 1.13. | yes |
+| That, and the last wave is 15% instead of 25% if one is slow | 1.26; 1.50 | Without the condition, the random family's median is 1.27 instead of 1.23. | yes |
+| All that, and a late boot runs until it is measured | 1.23; 1.47 | With hosts that launch 3 s late, 1.18 instead of 1.64. | yes |
+| Pending writes are no evidence of an idle storage | no change | The latency's target holds in 40 storms instead of 25, but a base that a cache has lowered recovers too late. | for an assumed base only |
+| The top priority stays present for 1 s after its last request; it is overdue after 60 s; it always runs as a whole | no gain | | no |
+
+Seeds that no tuning saw, as median, p90 and maximum:
+
+| storms | controller | top priority | within 1.25 | last VM | p99, relative |
+|---|---|---|---|---|---|
+HELDOUT
+
+## The deadline across leader changes
+
+A test of faults delayed a first write to 135 s. The guess was one cause: a new leader forgot which guests were due, and what a first write costs.
+With that fixed, the new simulator run still failed 6 of its first 38 seeds, one of them without any leader change.
+
+| cause | fix | seeds that fail afterwards |
+|---|---|---|
+| The scheduler's memory | The due set became one number, the lead time. Hosts return it, and enforce it themselves. | 16% |
+| One written guest with a queue of 40 starves the due boot loaders. It ran because it was overdue, had reached its 45 s, or filled the minimal window. | The others get only spare capacity until the due ones have written. | 2.5% |
+| A restarted daemon took a guest's whole age as unthrottled time. So the boot ended at once and was never throttled again, and its latency raised the base twentyfold. | The first sample after a gap measures nothing. A throttled writer stays throttled, and the lead time has 5 s more. | SIMRESULT |
+
+A typical cost as the prior for a first write was rejected: with the tenth of a boot that the Ceph benchmark replays, it makes every guest due at once.
 
 ## What stands in the way
 
 - The first decision needs 1 s of samples, so a top priority whose limit is a few seconds misses 1.25.
 - With a base latency of 1 ms or more, or with CPU time in the boot, the top priority alone cannot fill the storage during its boot loaders. The limit above ignores that.
+- A guest whose own host needs longer than the limit remains a tail.
 - If each guest's data lies on one of many servers, a window that ignores the servers leaves some idle: 1.1 to 1.5 for the last VM in the model.
 - A storm of 13 has a p99 of 0.36: one guest's own queue is that deep.
