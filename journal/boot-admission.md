@@ -142,14 +142,32 @@ Each row adds one change to the second row, unless it says otherwise.
 | **Boots with a latency above the round's median first** | 1.32; 1.62 | The storm's last VM: 1.08 instead of 1.13. | yes |
 | That, and the last wave is 15% instead of 25% if one is slow | 1.26; 1.50 | Without the condition, the random family's median is 1.27 instead of 1.23. | yes |
 | All that, and a late boot runs until it is measured | 1.23; 1.47 | With hosts that launch 3 s late, 1.18 instead of 1.64. | yes |
-| Pending writes are no evidence of an idle storage | no change | The latency's target holds in 40 storms instead of 25, but a base that a cache has lowered recovers too late. | for an assumed base only |
+| Pending writes are no evidence of an idle storage | no change | The latency's target holds in 40 storms instead of 25, but a base that a cache has lowered recovers too late. | at first only for an assumed base |
 | The top priority stays present for 1 s after its last request; it is overdue after 60 s; it always runs as a whole | no gain | | no |
 
 Seeds that no tuning saw, as median, p90 and maximum:
 
 | storms | controller | top priority | within 1.25 | last VM | p99, relative |
 |---|---|---|---|---|---|
-HELDOUT
+| 60 with slow hosts | before | 1.53, 1.85, 2.31 | 0 | 1.10, 1.14, 1.19 | 0.33, 0.48, 0.74 |
+| | after | 1.21, 1.31, 1.38 | 42 | 1.08, 1.12, 1.16 | 0.20, 0.54, 0.80 |
+| 200 random | before | 1.31, 1.90, 3.42 | 69 | 1.07, 1.16, 1.29 | 0.25, 0.47, 0.75 |
+| | after | 1.26, 1.78, 3.34 | 96 | 1.07, 1.16, 1.30 | 0.24, 0.46, 0.75 |
+
+In many random storms no controller can reach 1.25: in 169 of the 200, the top priority is within 1.15 times what it needs with the storage to itself.
+
+### On Ceph again
+
+Other machines, with 202 boots, 50 of them with the top priority. Without admission all were ready after 91.6 s, so the limits from the first start are 19.5 and 79 s. Seconds after the fault, one run each:
+
+| controller | priority 900: p50, p90, last | last, times its limit | last VM | what the throttles show |
+|---|---|---|---|---|
+| As above | 41.1, 44.0, 45.3 | **1.68** | over 95 | All 50 ran together. Lower priorities ran for the first 6 s, and 35 of them twice more. |
+| The same | 32.7, 37.9, 38.3 | **1.35** | 91.0 | Two waves of 26. After the top priority, every boot was released for over 10 s. |
+CEPHROW
+The tail is gone, but the whole priority was late. The releases fit a base latency that phases of writes had raised, so those are now no evidence for a measured base either, unless it is below 0.5 ms.
+And once the latency has varied twofold, lower priorities get at most an eighth of the storm while the top one boots. In the model that cap changes little: the top priority is within 1.15 times its time alone
+in 47 of 50 storms instead of 45. Running the top priority in waves whenever it exceeds 15% made the model worse, also with separate links for reads and writes, and was not kept.
 
 ## The deadline across leader changes
 
@@ -160,7 +178,8 @@ With that fixed, the new simulator run still failed 6 of its first 38 seeds, one
 |---|---|---|
 | The scheduler's memory | The due set became one number, the lead time. Hosts return it, and enforce it themselves. | 16% |
 | One written guest with a queue of 40 starves the due boot loaders. It ran because it was overdue, had reached its 45 s, or filled the minimal window. | The others get only spare capacity until the due ones have written. | 2.5% |
-| A restarted daemon took a guest's whole age as unthrottled time. So the boot ended at once and was never throttled again, and its latency raised the base twentyfold. | The first sample after a gap measures nothing. A throttled writer stays throttled, and the lead time has 5 s more. | SIMRESULT |
+| A restarted daemon took a guest's whole age as unthrottled time. So the boot ended at once and was never throttled again, and its latency raised the base twentyfold. | The first sample after a gap measures nothing. A throttled writer stays throttled, and the lead time has 5 s more. | 3 of 4,000 |
+| A host released its guests a second before the leader regarded them as due; and a distorted estimate let one writer run. | Hosts report their due guests. Writers wait whatever the estimate, once any boot is throttled. | 0 of 5,000 new ones |
 
 A typical cost as the prior for a first write was rejected: with the tenth of a boot that the Ceph benchmark replays, it makes every guest due at once.
 

@@ -120,6 +120,33 @@ A real guest's first boot does read. Recording each boot's requests and bytes, a
 
 Within one priority, the model lets all boots share the storage, while admission serves them in waves. The last VM's time is right, and the others' are too late.
 
+### A verdict instead of a guess
+
+Those losses were marked, but `status` still said that no VM would miss the objective. The verdict is now `unknown` unless a bound excludes a miss: the best earlier recovery, taken as if it had just saturated the storage.
+A storm of clean boots, which read a quarter as much, no longer counts as a measurement, and replaces one only if it was costlier.
+
+Seeds 204, 206 and 209 again, and the unseen 401 to 405, at a load of 50 to 120:
+
+| basis | losses | error of the p99 |
+|---|---|---|
+| Every VM `measured` | 7 | −9% to +5% |
+| `unmeasured_storage`, and it saturated | 5 | −29% to −68% |
+| `unmeasured_storage`, and it did not | 4 | 0% to +6% |
+
+So the estimate of a first storm is no better, but every miss is now marked.
+
+### Real guests
+
+`bench/service_failover --failover-count 3`: emulated Debian guests with PostgreSQL and its application, at a load of 55 to 125. Predicted and measured seconds until ready:
+
+| failover | database | application | error of the last VM |
+|---|---|---|---|
+| 1 | 74.8; 87.2 | 129.4; 165.8 | **−22%** |
+| 2 | 86.6; 82.9 | 165.1; 139.4 | +18% |
+| 3 | 83.1; 77.2 | 139.7; 121.3 | +15% |
+
+The first knew only clean boots. The rest is the machine's load: the application's boot, which has no crash recovery, took 44 to 78 s.
+
 ## Cost
 
 CPU time of the forecast for every host and rack, three runs each, with every VM late:
@@ -137,4 +164,4 @@ It still occupies the API's one background thread, so at 100,000 VMs a dry run c
 
 ## Not done
 
-An outage from a drain, a shutdown or lost storage is still no incident. The model has not been compared with QEMU guests or Ceph.
+The model has not been compared with Ceph, or with a storm of QEMU guests. A VM that has only booted cleanly counts as measured.

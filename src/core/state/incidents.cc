@@ -18,6 +18,7 @@ using cluster_pb::HostFailure;
 namespace {
 
 constexpr std::int64_t kMaxOpenTimeMs = 120'000;
+constexpr std::int64_t kLingerTimeMs = 3000;  // A drain may stop a VM once the previous one runs.
 // The planned outages of a rolling maintenance form one incident, up to these limits.
 constexpr std::int64_t kPlannedGroupingGapMs = 600'000;
 constexpr std::size_t kMaxPlannedFailureCount = 200;
@@ -340,8 +341,9 @@ std::vector<Incident> IncidentLog::list_incidents() const {
 
 bool is_open(const HostFailure& failure, std::int64_t now_ms) {
   return now_ms < failure.revoked_time_ms() + kMaxOpenTimeMs &&
-         std::ranges::any_of(failure.vms(), [](const AffectedVm& row) {
-           return row.outcome() == AffectedVm::DOWN || is_service_pending(row.service());
+         std::ranges::any_of(failure.vms(), [&](const AffectedVm& row) {
+           return row.outcome() == AffectedVm::DOWN || is_service_pending(row.service()) ||
+                  now_ms < std::max(row.end_time_ms(), row.ready_time_ms()) + kLingerTimeMs;
          });
 }
 

@@ -1,6 +1,7 @@
 #include "daemon/api/incident_documents.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -266,9 +267,18 @@ Result<HttpResponse> render_incident(const ClusterView& view, std::string_view i
   }
   const HostFailure& clock = get_first_failure(*incident);
   Json hosts = Json::array();
+  std::map<std::pair<std::string, HostFailure::Kind>, std::size_t> host_indexes;
   Json vms = Json::array();
   for (const HostFailurePointer& failure : *incident) {
-    hosts.push_back(encode_failed_host(clock, *failure));
+    // A host has one row for all of its drains, and likewise for each other kind but a fence.
+    const auto [entry, is_new] =
+        host_indexes.try_emplace({failure->host(), failure->kind()}, hosts.size());
+    if (is_new || is_fence(*failure)) {
+      hosts.push_back(encode_failed_host(clock, *failure));
+    } else {
+      Json& vm_count = hosts[entry->second]["vm_count"];
+      vm_count = vm_count.get<int>() + failure->vms_size();
+    }
     for (const AffectedVm& row : failure->vms()) {
       vms.push_back(encode_affected_vm(view, *failure, row, get_incident_objective_ms(*incident)));
     }

@@ -69,6 +69,21 @@ TEST_F(IncidentTest, DrainsFormOnePlannedIncidentThatNoFenceJoins) {
   EXPECT_EQ(incidents[1][0]->planned_incident_count(), 1U);
 }
 
+TEST_F(IncidentTest, ConsecutiveRestartsOfOneDrainShareARecord) {
+  execute("update_settings { settings { max_starts_per_cluster: 1 } }");
+  for (const char* name : {"web-1", "web-2", "web-3"}) {
+    start_vm(name, "r1-h1");
+  }
+  execute("drain_host { host: 'r1-h1' }");
+  for (int step = 0; step < 5; ++step) {
+    settle();
+    advance_time(1000);
+  }
+  const auto& failures = get_state().get_data().incidents.get_failures();
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0]->vms_size(), 3);
+}
+
 TEST_F(IncidentTest, FenceDuringADrainDatesTheDeadlineButEndsBothOutages) {
   start_vm("web", "r1-h1");
   execute("drain_host { host: 'r1-h1' }");
