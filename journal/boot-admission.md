@@ -164,7 +164,7 @@ Other machines, with 202 boots, 50 of them with the top priority. Without admiss
 |---|---|---|---|---|
 | As above | 41.1, 44.0, 45.3 | **1.68** | over 95 | All 50 ran together. Lower priorities ran for the first 6 s, and 35 of them twice more. |
 | The same | 32.7, 37.9, 38.3 | **1.35** | 91.0 | Two waves of 26. After the top priority, every boot was released for over 10 s. |
-CEPHROW
+
 The tail is gone, but the whole priority was late. The releases fit a base latency that phases of writes had raised, so those are now no evidence for a measured base either, unless it is below 0.5 ms.
 And once the latency has varied twofold, lower priorities get at most an eighth of the storm while the top one boots. In the model that cap changes little: the top priority is within 1.15 times its time alone
 in 47 of 50 storms instead of 45. Running the top priority in waves whenever it exceeds 15% made the model worse, also with separate links for reads and writes, and was not kept.
@@ -180,6 +180,9 @@ With that fixed, the new simulator run still failed 6 of its first 38 seeds, one
 | One written guest with a queue of 40 starves the due boot loaders. It ran because it was overdue, had reached its 45 s, or filled the minimal window. | The others get only spare capacity until the due ones have written. | 2.5% |
 | A restarted daemon took a guest's whole age as unthrottled time. So the boot ended at once and was never throttled again, and its latency raised the base twentyfold. | The first sample after a gap measures nothing. A throttled writer stays throttled, and the lead time has 5 s more. | 3 of 4,000 |
 | A host released its guests a second before the leader regarded them as due; and a distorted estimate let one writer run. | Hosts report their due guests. Writers wait whatever the estimate, once any boot is throttled. | 0 of 5,000 new ones |
+
+The table of large storms then showed two regressions, so it is no longer unused for tuning. Running the storm's last quarter together had doubled the p99 of 800 boots, for 0.01 of the last VM's time, and was removed.
+And the lead time added a boot loader's serial time to the storage's. With 5 ms, all guests were due after 16 s, and the top priority waited for them until 67 s. The maximum of the two gives 24 s.
 
 A typical cost as the prior for a first write was rejected: with the tenth of a boot that the Ceph benchmark replays, it makes every guest due at once.
 

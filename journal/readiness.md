@@ -50,6 +50,9 @@ The largest difference is 0.56 s. `ready_ms` counts from the last renewal, which
 The application was started at 95.0 s, as the policy says, and never became ready: it gives up if its database does not answer. The incident showed it as `booting`, not as recovered.
 An application that cannot retry thus needs the short lease, or a database that boots within 40 s.
 
+**Under a throttle.** With `--throttle`, the database's first boot waits behind another guest. It was released after 15 s in two runs: its emulated kernel had not read yet, which counted as an ended boot.
+With that fixed, it was throttled for 63 s from its first instruction, and ready 60 s later, at a load of about 100.
+
 ## 800 reports
 
 80 hosts, 3,200 stand-ins with a launch cost of 50 ms, one rack crashed; alternating runs at a load of 72 to 109. With `boot_ms=0` a stand-in is ready without a report.

@@ -21,8 +21,8 @@ constexpr double kMaxStormFraction = 0.2;
 constexpr double kMinStormFraction = 0.125;
 // The same while the top priority boots, if that is smaller.
 constexpr double kLowerPriorityStormFraction = 0.02;
-// The last boots of the top priority, and of the storm, run together once they are at most this
-// part of the storm, so that none of them runs alone afterwards.
+// The boots of the top priority run together once they are at most this part of the storm, so that
+// none of them runs alone afterwards.
 constexpr double kFinalStormFraction = 0.25;
 // The same beside a slow boot, which the latency of so many would delay further.
 constexpr double kFinalStormFractionWithSlowBoot = 0.15;
@@ -108,15 +108,22 @@ std::vector<VmId> BootScheduler::choose_throttled_vms(std::vector<Boot> boots, M
   return throttled_vms;
 }
 
+// After a restart of every daemon, the least advanced boot that has written gives an upper bound.
 void BootScheduler::update_first_write_cost(const std::vector<Boot>& boots) {
   double sum = 0;
   double count = 0;
+  std::int64_t min_written_count = INT64_MAX;
   for (const Boot& boot : boots) {
+    if (boot.load.has_written) {
+      min_written_count = std::min(min_written_count, boot.load.request_count);
+    }
     sum += static_cast<double>(boot.load.requests_to_first_write);
     count += boot.load.requests_to_first_write != 0 ? 1 : 0;
   }
   if (count > 0) {
     first_write_request_count_ = sum / count;
+  } else if (first_write_request_count_ == 0 && min_written_count != INT64_MAX) {
+    first_write_request_count_ = static_cast<double>(min_written_count);
   }
 }
 
@@ -177,8 +184,9 @@ Duration BootScheduler::estimate_time_to_first_writes(const std::vector<Boot>& b
     }
   }
   const double request_rate = estimator_.get_estimate().request_rate;
-  const double time_s = kFirstWriteMargin * ((request_rate > 0 ? request_count / request_rate : 0) +
-                                             cost * estimator_.get_base_latency_s()) +
+  const double storage_time_s = std::max(request_rate > 0 ? request_count / request_rate : 0,
+                                         cost * estimator_.get_base_latency_s());
+  const double time_s = kFirstWriteMargin * storage_time_s +
                         (first_write_request_count_ > 0 ? kLeaderChangeAllowanceS : 0);
   return std::max<Duration>(min_time,
                             from_milliseconds(std::min(time_s, to_seconds(max_time)) * 1000));
@@ -208,21 +216,20 @@ BootScheduler::Windows BootScheduler::compute_windows(const std::vector<Boot>& b
                 std::clamp(kMaxGain * saturating_count, kMinStormFraction * peak_count,
                            kMaxStormFraction * peak_count),
                 kMinGain * saturating_count, independent_count});
-  const bool has_top_boots = boots.front().priority == top_priority_;
-  double final_count = 0;
+  if (boots.front().priority < top_priority_) {
+    return {window, window};
+  }
+  double top_count = 0;
   double final_fraction = kFinalStormFraction;
   for (const Boot& boot : boots) {
-    if (!has_top_boots || boot.priority == top_priority_) {
-      ++final_count;
+    if (boot.priority == top_priority_) {
+      ++top_count;
       final_fraction =
           get_pace(boot) == Pace::kSlow ? kFinalStormFractionWithSlowBoot : final_fraction;
     }
   }
   const double first_window =
-      final_count <= final_fraction * peak_count ? std::max(window, final_count) : window;
-  if (!has_top_boots) {
-    return {first_window, first_window};
-  }
+      top_count <= final_fraction * peak_count ? std::max(window, top_count) : window;
   // Launches and phases of low throughput can inflate the saturating count for a few seconds.
   const double max_lower_window = estimator_.has_seen_queue()
                                       ? std::max(kMinStormFraction * peak_count, independent_count)

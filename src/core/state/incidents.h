@@ -99,7 +99,7 @@ inline bool is_service_pending(cluster_pb::AffectedVm::Service service) {
 }
 
 // Whether a record other than a fence's takes further VMs: it is recent, and one of its VMs has not
-// recovered.
+// recovered, or has only just.
 bool is_open(const cluster_pb::HostFailure& failure, std::int64_t now_ms);
 
 // Whether the wall clock has advanced further than cluster time since the fault. Cluster time stops
