@@ -4,6 +4,7 @@ import argparse
 import json
 import tomllib
 from collections import defaultdict
+from operator import itemgetter
 from pathlib import Path
 
 from .report import print_distribution
@@ -35,7 +36,7 @@ def main() -> None:
     print("the last guests of the top priority: host, first write, ready")
     top_writers = [writer for writer in restarts
                    if priorities[writer["vm"]] == max(ready_times, default=None)]
-    for writer in sorted(top_writers, key=lambda row: -row["ready_time"])[:TAIL_COUNT]:
+    for writer in sorted(top_writers, key=itemgetter("ready_time"), reverse=True)[:TAIL_COUNT]:
         print(f"  {writer['vm']:12} {writer['address']:16} "
               f"{writer['first_time'] - options.fault_time:6.1f} "
               f"{writer['ready_time'] - options.fault_time:6.1f}")

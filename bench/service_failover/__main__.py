@@ -105,7 +105,7 @@ def add_busy_guest(lab: LiveLab, guest_directory: Path) -> None:
     exchange = lab.send_request("POST", "/v1/vms/apply", {"vms": [vm]})
     if not exchange.is_ok:
         sys.exit(str(exchange.get_outcome()))
-    wait_until(lambda: lab.get_vms()["busy"]["state"] == "running")
+    wait_until(lambda: bool(lab.get_vms()["busy"]["state"] == "running"))
 
 
 def measure_throttle(lab: LiveLab) -> None:
@@ -116,7 +116,7 @@ def measure_throttle(lab: LiveLab) -> None:
     start_time_s = time.time()
     wait_until(lambda: not is_throttled(), BOOT_TIMEOUT_S, "the release of db")
     release_time_s = time.time()
-    wait_until(lambda: lab.get_vms()["db"]["readiness"] == "ready", BOOT_TIMEOUT_S)
+    wait_until(lambda: bool(lab.get_vms()["db"]["readiness"] == "ready"), BOOT_TIMEOUT_S)
     print(f"db was throttled for {release_time_s - start_time_s:.1f} s, and ready "
           f"{time.time() - release_time_s:.1f} s later.", flush=True)
     lab.run_cli("cluster", "set", "max_boots_per_datastore=0")
