@@ -169,6 +169,14 @@ The tail is gone, but the whole priority was late. The releases fit a base laten
 And once the latency has varied twofold, lower priorities get at most an eighth of the storm while the top one boots. In the model that cap changes little: the top priority is within 1.15 times its time alone
 in 47 of 50 storms instead of 45. Running the top priority in waves whenever it exceeds 15% made the model worse, also with separate links for reads and writes, and was not kept.
 
+| with those two changes | priority 900: p50, p90, last | last, times its limit | last VM | what the throttles show |
+|---|---|---|---|---|
+| First run | 28.8, 34.6, 52.0 | **2.0** | **over 110** | No false release. Two guests needed 16 s more than the others, unthrottled and on a nearly idle storage. |
+| Second run | 32.5, 39.3, 40.4 | **1.43** | 98.9 | No false release; the p99 was 46 ms. |
+
+So **no run on Ceph has met 1.25**, and the variation between runs exceeds that between the controllers. In the first of these, the floor of 2% let only four boots use the storage while the two were awaited.
+It is 5% again, which has not been run on Ceph. Why those two were slow was not examined. The false releases had also kept the storage busy: without them, the last VM is later.
+
 ## The deadline across leader changes
 
 A test of faults delayed a first write to 135 s. The guess was one cause: a new leader forgot which guests were due, and what a first write costs.

@@ -20,7 +20,7 @@ constexpr double kMaxStormFraction = 0.2;
 // Whatever the estimate, this part of a storm runs, so that every server of a storage has work.
 constexpr double kMinStormFraction = 0.125;
 // The same while the top priority boots, if that is smaller.
-constexpr double kLowerPriorityStormFraction = 0.02;
+constexpr double kLowerPriorityStormFraction = 0.05;
 // The boots of the top priority run together once they are at most this part of the storm, so that
 // none of them runs alone afterwards.
 constexpr double kFinalStormFraction = 0.25;
