@@ -52,7 +52,7 @@ A measured base latency must be able to rise: without that, a cache that answers
 
 ## Storms that were not used for tuning
 
-[Performance](../docs/performance.md#boot-storms) has the model's table. Of its 11 storms, 7 meet the top priority's target, 8 the last VM's, and 6 of the 10 on FIFO storage the latency's.
+[Performance](../docs/performance.md#boot-storms) has the model's table. Of its 11 storms, the first controller met the top priority's target in 7, the last VM's in 8, and the latency's in 6 of the 10 on FIFO storage.
 They were run three times during the work, but no constant was chosen for them.
 
 ## The lab
@@ -175,7 +175,7 @@ in 47 of 50 storms instead of 45. Running the top priority in waves whenever it 
 | Second run | 32.5, 39.3, 40.4 | **1.43** | 98.9 | No false release; the p99 was 46 ms. |
 
 So **no run on Ceph has met 1.25**, and the variation between runs exceeds that between the controllers. In the first of these, the floor of 2% let only four boots use the storage while the two were awaited.
-It is 5% again, which has not been run on Ceph. Why those two were slow was not examined. The false releases had also kept the storage busy: without them, the last VM is later.
+It is 5% again, which has not been run on Ceph. In the model's 60 storms with slow hosts, the final controller gives 1.21, 1.31 and 1.36. Why those two were slow was not examined. The false releases had also kept the storage busy: without them, the last VM is later.
 
 ## The deadline across leader changes
 
