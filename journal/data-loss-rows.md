@@ -7,7 +7,7 @@ A narrowed row is still a way to lose data. The table has each row, in that READ
 
 | | trigger | state | regression test |
 |---|---|---|---|
-| 1 | A restore after a change of disks that left no record | Fixed: labels on all storage, written ahead | `RefusesTheOldImageAlthoughNoLabelFollowedTheSwitch`, `RestoreDisablesAVmWhoseImageCannotHoldALabel`, `test_pivot_fails_if_the_label_of_the_old_image_cannot_be_replaced` |
+| 1 | A restore after a change of disks that left no record | Narrowed: labels are written ahead. Suspected: storage without labels, if the backup does not show that | `RefusesTheOldImageAlthoughNoLabelFollowedTheSwitch`, `RestoreDisablesAVmWhoseImageCannotHoldALabel`, `test_pivot_fails_if_the_label_of_the_old_image_cannot_be_replaced` |
 | 2 | A restore after a rename, a release, or an overlay on an export | Fixed: labels | test_image_labels.py |
 | 3 | An earlier inventory after a correction or removal | Fixed: superseded images | `SupersededImageOutlivesItsVmItsSnapshotAndItsCluster` |
 | 4 | A local device, or a local base | Fixed: keys, and a digest of the whole base | `LocalLogicalVolumePinsItsVm`, `RefusesALocalBaseThatDiffersInOneByte` |
@@ -16,7 +16,7 @@ A narrowed row is still a way to lose data. The table has each row, in that READ
 | 7 | An inventory from before an unmanaged block job | Fixed: the adoption's record | `test_inventory_from_before_an_unmanaged_block_copy_and_restart_is_refused` |
 | 8 | A shard is missing from the list | Fixed: only a disk that is known to be unused is created | `RestoreCountsEachDiskAsOpened`, `EachDiskOfAVmThatLastRanUnder050CountsAsOpened` |
 | 9 | A block copy onto another VM's network disk | Fixed: the proxy's claim | `test_block_copy_does_not_overwrite_the_network_disk_of_another_vm` |
-| 10 | A template that only a header names | Fixed for each trigger of that row. A new, narrower row remains: storage that has hung ever since the clone was added | `ProtectsTheTemplateOfACloneThatHasNotRun`, `TemplateThatHasRunDoesNotStartBelowANewClone`, `test_template_of_a_stopped_clone_is_written_by_no_vm_and_no_commit` |
+| 10 | A template that only a header names | Narrowed to storage that has hung ever since the clone was added, and to a stopped clone that is rebased | `ProtectsTheTemplateOfACloneThatHasNotRun`, `TemplateThatHasRunDoesNotStartBelowANewClone`, `test_template_of_a_stopped_clone_is_written_by_no_vm_and_no_commit` |
 | 11 | A volume under its path | Fixed: keys | `PoolVolumesTest`, `DeviceKeysTest` |
 | 12 | A local pool or optional file, in an upgrade or a backup of 0.5.0 | Fixed: no live upgrade from 0.5.0, and its last host is not trusted | `LastHostInABackupOf050PinsNoDiskThatAFailedStartMayHaveLacked` |
 | 13 | Another VM's path hangs | Fixed: keys in the state | `RefusesEachAliasWhileTheOtherVmsPathHangs` |
@@ -34,7 +34,10 @@ A narrowed row is still a way to lose data. The table has each row, in that READ
 | 25 | A starved supervisor misses a switch | Fixed: the proxy | `guest_test`, `test_definition_follows_switches_that_libvirtd_has_missed` |
 | 26 | A BMC delays a keepalive | Open: an assumption about hardware | |
 
-Rows 1, 9 and 25 need this release's supervisor, so a guest of 0.6.0 has them until its host's drain.
+Rows 1, 9 and 25 need this release's supervisor, so a guest of 0.6.0 has them until its host's drain, which the README lists as one row.
+**So 12 rows are gone, or 14 with rows 9 and 25.** We had counted 16, and a second reader, a model, showed that rows 1 and 10 are only narrowed.
+Rows 8 and 12 lose some triggers only because 0.5.0 is no longer supported: one of its shards would still create a blank image.
+A tester then found two starts that no sweep preceded, both fixed: `cluster start-vms`, and a pending disk of a running VM.
 
 ## Labels are written ahead (1)
 

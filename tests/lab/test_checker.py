@@ -83,10 +83,12 @@ def test_p2_detects_early_fence(tmp_path):
     assert_violation(sample, "P2", "declared fenced")
 
 
-@pytest.mark.parametrize("restart_s, is_violation", [(11.6, False), (10.5, True)])
-def test_p2_separates_the_incarnations_of_a_cluster_and_its_restore(tmp_path, restart_s,
-                                                                    is_violation):
-    sample = make_failover_sample(tmp_path, "crash", last_write_s=3.1, restart_s=restart_s)
+@pytest.mark.parametrize("restart_s, new_epoch, is_violation",
+                         [(11.6, 1 << 52, False), (10.5, 1 << 52, True), (11.6, 2, True)])
+def test_p2_separates_incarnations_only_after_a_restore(tmp_path, restart_s, new_epoch,
+                                                        is_violation):
+    sample = make_failover_sample(tmp_path, "crash", last_write_s=3.1, restart_s=restart_s,
+                                  new_epoch=new_epoch)
     sample.add_leases("h1", 20, first_s=5)
     assert any(line.startswith("P2") for line in sample.list_violations()) == is_violation
 

@@ -15,6 +15,7 @@ from .connectivity import Connectivity, Interval, get_fault_interval
 from .short_lease import ShortLease
 
 FENCE_MARGIN_NS = 500 * NS_PER_MS
+FIRST_RESTORED_EPOCH = 1 << 52
 Row = TypeVar("Row")
 Key = TypeVar("Key")
 
@@ -92,13 +93,16 @@ class History:
 
     @cached_property
     def final_leases_by_boot(self) -> dict[str, list[LeaseRow]]:
-        """Each host's last row before a crash or another incarnation. After a crash, a restored
-        cluster can give the host an incarnation that it had in the previous one."""
+        """Each host's last row of each incarnation. A restored cluster can give a host an
+        incarnation that it had in the previous one, so in such a run a crash also ends one."""
+        epochs = [row.epoch for row in self.evidence.placements]
+        epochs += [row.epoch for row in self.evidence.writer_log.iterate_instances()]
+        has_restore = max(epochs, default=0) >= FIRST_RESTORED_EPOCH
         final_rows = {}
         for host, rows in self.evidence.leases.items():
             crash_times = sorted(
                 fault["applied_ns"] for fault in self.evidence.get_faults("crash")
-                if fault.get("target", "host") == "host" and host in fault["hosts"])
+                if has_restore and fault.get("target", "host") == "host" and host in fault["hosts"])
             final_rows[host] = [[*group][-1] for _, group in groupby(
                 rows, lambda row: (row.incarnation, bisect_left(crash_times, row.time_ns)))]
         return final_rows

@@ -18,7 +18,7 @@ constexpr std::uint64_t kIdleSweepStepCount = 50;
 
 bool lacks_keys(const Image& image) {
   return !image.has_resolved() && !image.has_inspected() && image.role() <= Image::BACKING &&
-         !image.is_pending() && WritableDisk{image.source()}.is_resolvable();
+         WritableDisk{image.source()}.is_resolvable();
 }
 
 // Returns an empty string unless `image` is a local template.
@@ -26,6 +26,19 @@ std::string get_template_name(const Image& image) {
   return image.role() == Image::BACKING && has_content_key(image.resolved())
              ? image.resolved().storage_key() + image.source()
              : "";
+}
+
+// Of the current and the pending definition.
+std::vector<storage_pb::ImageQuery> list_inspection_queries(const Vm& vm) {
+  std::vector<storage_pb::ImageQuery> queries = list_image_queries(vm.spec->make_message());
+  if (vm.pending_spec) {
+    std::ranges::move(list_image_queries(vm.pending_spec->make_message()),
+                      std::back_inserter(queries));
+  }
+  std::erase_if(queries, [](const storage_pb::ImageQuery& query) {
+    return !WritableDisk{query.image().source()}.is_resolvable();
+  });
+  return queries;
 }
 
 // A backing image matters only below an overlay that exists.
@@ -59,7 +72,8 @@ bool ImageInspector::handle_applied_entry(const ClusterState& state, const Apply
     return std::ranges::any_of(
         state.get_data().disk_table.get_disks(id).images(), [&](const Image& image) {
           const std::string name = get_template_name(image);
-          return name.empty() ? lacks_keys(image) && state.find_vm(id)->state <= VmState::kQueued
+          return name.empty() ? lacks_keys(image) && (image.is_pending() ||
+                                                      state.find_vm(id)->state <= VmState::kQueued)
                               : !templates_.contains(name);
         });
   };
@@ -91,12 +105,8 @@ void ImageInspector::take_effects(ImageRound& round, std::vector<cluster_pb::Com
                                lacks_keys)) {
         continue;
       }
-      std::vector<storage_pb::ImageQuery> queries = list_image_queries(vm->spec->make_message());
-      std::erase_if(queries, [](const storage_pb::ImageQuery& query) {
-        return !WritableDisk{query.image().source()}.is_resolvable();
-      });
-      Inspection& inspection = inspections_[vm->id] = {ImageResolution(std::move(queries)),
-                                                       round.now + kInspectionTimeout};
+      Inspection& inspection = inspections_[vm->id] = {
+          ImageResolution(list_inspection_queries(*vm)), round.now + kInspectionTimeout};
       inspection.images.send_requests(round, *vm);
       round.next_wakeup = std::min(round.next_wakeup, inspection.deadline);
       ++awaited_count;

@@ -237,6 +237,26 @@ TEST_F(ImageClaimsTest, IdleHostInspectsANewVm) {
   EXPECT_THAT(add_vm("editor", format_disk("base")), HasSubstr("backing image of VM new"));
 }
 
+TEST_F(ImageClaimsTest, SweepProtectsAPendingDiskBehindALink) {
+  ASSERT_EQ(add_vm("db", format_disk("db")), "");
+  std::filesystem::create_symlink(create_image("data"), directory_ / "link");
+  model_->execute(fmt::format(
+      R"(apply_vms {{ vms {{ name: 'db' memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})",
+      format_domain(format_disk("db") + format_disk("link", "vdb"))));
+  ASSERT_TRUE(get_vm("db").pending_spec);
+  EXPECT_THAT(add_vm("other", format_disk("data")), HasSubstr("also writable by VM db"));
+}
+
+TEST_F(ImageClaimsTest, StartOfAllVmsAwaitsASweep) {
+  ASSERT_EQ(add_vm("template", format_disk("base")), "");
+  model_->execute("stop_vms {}");
+  model_->settle();
+  create_image("overlay", directory_ / "base");
+  add_disabled_vm("clone", format_disk("overlay"));
+  model_->execute("start_vms {}");
+  EXPECT_THAT(launch_vm("template"), HasSubstr("backing image of VM clone"));
+}
+
 TEST_F(ImageClaimsTest, RefusesALocalBaseThatDiffersInOneByte) {
   const std::string base = create_image("local/base");
   std::filesystem::resize_file(base, 64 << 20);

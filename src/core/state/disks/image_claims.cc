@@ -392,7 +392,8 @@ bool begins_to_write(const ClusterState& state, const Vm& vm) {
   const auto last_run = std::ranges::find(vm.history.rbegin(), vm.history.rend(), VmState::kRunning,
                                           &VmTransition::state);
   const auto is_operator_start = [](const auto& record) {
-    return record.cause == VmCause::kAdded || record.cause == VmCause::kEnabled;
+    return record.cause == VmCause::kAdded || record.cause == VmCause::kEnabled ||
+           record.cause == VmCause::kClusterStarted;
   };
   return vm.state != VmState::kRunning && vm.state != VmState::kMigrating &&
          (is_operator_start(vm) || std::any_of(vm.history.rbegin(), last_run, is_operator_start) ||
