@@ -104,7 +104,7 @@ class SimulatedWatchdog {
   // Runs `effect` after `delay` if the process still exists.
   void schedule_effect(ProcessKey key, Duration delay, const std::function<void(Process&)>& effect);
   // Like schedule_effect, but also waits while the VM has `fault`.
-  void schedule_after_fault(ProcessKey key, bool VmFault::*fault, Duration delay,
+  void schedule_after_fault(ProcessKey key, bool VmFault::* fault, Duration delay,
                             const std::function<void(Process&)>& effect);
   Duration draw_operation_time(Duration usual_maximum);
   void update_writing(ProcessKey key, Process& process, Duration landing_delay = {});

@@ -37,7 +37,7 @@ void BootMeter::handle_sample(const BootIoSample& sample) {
   previous.is_throttled |= previous.age == 0s && sample.is_throttled;
   const Duration interval = sample.age - previous.age;
   // The totals decrease when a disk is detached.
-  const auto get_rate = [&](std::int64_t BootIoSample::*total) {
+  const auto get_rate = [&](std::int64_t BootIoSample::* total) {
     return static_cast<double>(sample.*total - std::min(sample.*total, previous.*total)) /
            to_seconds(interval);
   };
@@ -50,7 +50,7 @@ void BootMeter::handle_sample(const BootIoSample& sample) {
   }
   load_.has_written |= sample.write_count > 0;
   const double request_rate = get_rate(&BootIoSample::request_count);
-  const auto get_depth = [&](Duration BootIoSample::*total) {
+  const auto get_depth = [&](Duration BootIoSample::* total) {
     return std::max(0.0, to_seconds(sample.*total - previous.*total)) / to_seconds(interval);
   };
   const double read_depth = get_depth(&BootIoSample::read_time);

@@ -341,10 +341,12 @@ std::vector<Incident> IncidentLog::list_incidents() const {
 
 bool is_open(const HostFailure& failure, std::int64_t now_ms) {
   return now_ms < failure.revoked_time_ms() + kMaxOpenTimeMs &&
-         std::ranges::any_of(failure.vms(), [&](const AffectedVm& row) {
-           return row.outcome() == AffectedVm::DOWN || is_service_pending(row.service()) ||
-                  now_ms < std::max(row.end_time_ms(), row.ready_time_ms()) + kLingerTimeMs;
-         });
+         std::ranges::any_of(
+             failure.vms(),
+             [&](const AffectedVm& row) {
+               return row.outcome() == AffectedVm::DOWN || is_service_pending(row.service()) ||
+                      now_ms < std::max(row.end_time_ms(), row.ready_time_ms()) + kLingerTimeMs;
+             });
 }
 
 bool has_clock_gap(const ClusterState& state, const HostFailure& failure) {
