@@ -90,7 +90,8 @@ def test_upgrade_of_a_running_cluster_stops_no_vm(package_path, lab_prefix, star
 ])
 def test_maintainer_scripts_stop_the_watchdog_only_on_removal(package_prefix, tmp_path, script,
                                                               argument, expected_calls):
-    for name, mock in [("systemctl", "true"), ("qfenced", "true"), ("deb-systemd-invoke", "echo")]:
+    for name, mock in [("systemctl", "true"), ("qfenced", "true"), ("sysctl", "true"),
+                       ("deb-systemd-invoke", "echo")]:
         (tmp_path / name).symlink_to(f"/bin/{mock}")
     output = run_command(package_prefix.parent / "DEBIAN" / script, argument,
                          env={"PATH": str(tmp_path)})

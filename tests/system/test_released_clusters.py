@@ -143,5 +143,6 @@ def test_restore_starts_the_vms_that_ran(start_lab, tmp_path, release):
 def test_restore_of_a_backup_without_states_starts_no_vm_by_itself(start_lab, tmp_path, release):
     lab, recorded = restore_release(start_lab, tmp_path, release)
     assert get_vms(recorded)["failed-1"]["state"] == "error"
+    assert {vm["state"] for vm in lab.get_vms("r1").values()} == {"stopped"}
     run_checked(lab, "vm", "enable", "vm-1", "--wait")
     assert [name for name, vm in lab.get_vms("r1").items() if vm["state"] != "stopped"] == ["vm-1"]
