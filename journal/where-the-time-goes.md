@@ -247,3 +247,41 @@ The last run. Seconds after the fault, for the 60 survivors:
 log's traffic, and the lab's 80 have no libvirt or Ceph.
 
 **The sixth:** do 2,000 hosts recover a quarter of themselves within 2 s of the short lease, without an election under load? One machine holds at most 1,000, and then measures its own saturation.
+
+[idle-supervisors.md](idle-supervisors.md#what-remains-on-a-host-among-80) answers the fifth, and [two-thousand-hosts.md](two-thousand-hosts.md) the sixth.
+
+## The rack again
+
+bench/ceph_rack as above, with the filter waived, on two further sets of machines. 0.6.0 did not run on them. Both cuts took 0.3 s to apply.
+
+| code | revoked | starts issued | first write p50 | p99 | last | launches | libvirt alone | ratio | qfence's own rates | ratio |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Resident probes, and inspections without librbd; `perf` ran on a third of the survivors | 11.1 | 12.3 | 16.4 | 19.8 | 21.0 | 9.0 | | | 7.2 | 1.25 |
+| Also stored summaries, sweeps, and the changes for 2,000 hosts | 11.1 | 12.4 | 15.8 | 18.5 | 18.7 | 6.4 | 8.4 | 0.76 | 5.8 | 1.10 |
+
+Neither had a second writer, a write after a deadline or a restart of another VM. **The starts took the same time after a completed cut as before,** so the two earlier runs missed 13 s because their cuts were slow.
+The machines differ by more than these changes could gain.
+
+The second run's limit is 17.2 s, so it needed 1.09 times that. Seconds after the fault, for the 60 survivors:
+
+| | half | 90% | last |
+|---|---|---|---|
+| Lost hosts revoked | 11.1 | 11.1 | 11.1 |
+| Their storage fenced | 12.4 | 12.4 | 12.4 |
+| First launch requested | 12.4 | 12.4 | 12.5 |
+| Last launch requested | 16.8 | 17.3 | 17.7 |
+| Last guest's first write | 18.3 | 18.5 | **18.7** |
+
+| share of a survivor's CPU time, % | QEMU | `qfence-libvirt` | other qfence | libvirtd | tunnel | withheld | idle | disk | sent, kB/s |
+|---|---|---|---|---|---|---|---|---|---|
+| Waiting for the lease and the fence | 36 | under 0.4 | 2.7 | under 0.4 | 2 | 8 | 47 | under 0.4 | 123 |
+| Its own launches | 58 | 4.9 | 7.8 | 3.5 | 4 | 8 | 7 | under 0.4 | 230 |
+
+- Up to the 90% mark, a host waits for 67% of the time, and computes for nearly all of the rest.
+- The tail is 0.2 s, and its hosts are ordinary ones with 9 to 17 starts. In the first run it was 1.2 s: two hosts that lost 29 and 43% of their time to their hypervisor.
+- Commands took 0.10 and 0.12 s at p50, and 0.9 and 1.8 s at p99.
+
+## What stands between this and the limit
+
+We stop here for the rack. Of the 1.5 s above the limit, 1 s is the wait: the renewal's phase, one retry, and Ceph's [second proposal](slot-stores.md#the-fence), which ends 0.4 s after the lease.
+The rest is the launches' imbalance. qfence's 13% of the launches has [a flat profile](idle-supervisors.md#what-remains-on-a-host-among-80). The [boots](boot-admission.md#on-ceph-again) are further from their limit.

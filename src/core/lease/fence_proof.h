@@ -66,7 +66,7 @@ class FenceProver {
   void record_configuration(MonotonicTime now);
   void resolve_conditional_expiries(HostId host, Proof& proof) const;
   // The bound of `field` over every lease of the incarnation.
-  MonotonicTime find_bound(const Proof& proof, MonotonicTime GrantBounds::*field) const;
+  MonotonicTime find_bound(const Proof& proof, MonotonicTime GrantBounds::* field) const;
   MonotonicTime find_deadline_bound(const Proof& proof) const;
   // kDistantFuture unless `host` is marked, and its short lease ends before proof.fence_time.
   MonotonicTime get_early_fence_time(HostId host, const Proof& proof) const;

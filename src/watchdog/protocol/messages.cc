@@ -81,19 +81,13 @@ constexpr std::tuple kMaxValues(true, WatchdogPhase::kFrozen, InstanceGoal::kSen
                                 WatchdogBlocker::kPolicyChanged);
 
 template <typename Value>
-concept Record = requires(Value value) {
-  tie_fields(value);
-};
+concept Record = requires(Value value) { tie_fields(value); };
 template <typename Value>
 concept Enumerated = std::is_enum_v<Value> || std::same_as<Value, bool>;
 template <typename Value>
-concept Sequence = requires(Value value) {
-  value.size();
-};
+concept Sequence = requires(Value value) { value.size(); };
 template <typename Value>
-concept Optional = requires(Value value) {
-  value.has_value();
-};
+concept Optional = requires(Value value) { value.has_value(); };
 
 template <typename Value>
 void encode_value(const Value& value, std::string& output) {
