@@ -174,6 +174,8 @@ in 47 of 50 storms instead of 45. Running the top priority in waves whenever it 
 | First run | 28.8, 34.6, 52.0 | **2.0** | **over 110** | No false release. Two guests needed 16 s more than the others, unthrottled and on a nearly idle storage. |
 | Second run | 32.5, 39.3, 40.4 | **1.43** | 98.9 | No false release; the p99 was 46 ms. |
 
+These two runs were on further machines, on which all but one guest were ready after 84.8 s without admission, and that one after 91.6 s. By 84.8 s, their ratios would be about 9% higher.
+
 So **no run on Ceph has met 1.25**, and the variation between runs exceeds that between the controllers. In the first of these, the floor of 2% let only four boots use the storage while the two were awaited.
 It is 5% again, which has not been run on Ceph. In the model's 60 storms with slow hosts, the final controller gives 1.21, 1.31 and 1.36. Why those two were slow was not examined. The false releases had also kept the storage busy: without them, the last VM is later.
 

@@ -23,3 +23,4 @@ A read-only token's refusals are not stored, since it could then fill the trail.
 ## Expiry
 
 Cluster time stops while the cluster is down, and wall time can be set back, so a token expires by whichever reaches its lifetime first. A host checks the time by itself, because an idle cluster appends nothing.
+It also reads its own clock: a tester found that a token which had expired during a power loss worked until the next election.

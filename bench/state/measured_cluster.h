@@ -200,10 +200,11 @@ class MeasuredCluster {
       apply_write_batch(host.disk, *output.write);
       host.node->handle_persisted(output.write->sequence, now_);
     }
-    std::erase_if(output.messages, [&](const PeerMessage& message) {
+    std::vector<PeerMessage> messages = std::move(output.messages);
+    std::erase_if(messages, [&](const PeerMessage& message) {
       return message.to.get_value() > kHostCount || &host == isolated_host_;
     });
-    for (PeerMessage& message : output.messages) {
+    for (PeerMessage& message : messages) {
       hosts_.at(message.to.get_value() - 1)
           .inbox.emplace_back(HostId(index + 1), std::move(message.bytes));
     }

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/os/clock.h"
 #include "base/os/task_queue.h"
 #include "daemon/api/api_backend.h"
 
@@ -23,6 +24,9 @@ class NodeBackend : public ApiBackend {
   void read_uncommitted_state(std::function<void(UncommittedState)> done) override;
   std::shared_ptr<const ClusterState> get_local_state() override;
   LocalView get_local_view() override;
+  std::int64_t read_wall_time_ms() const override {
+    return to_milliseconds(read_clock(CLOCK_REALTIME));
+  }
   Duration get_main_loop_stall() const override { return main_loop_stall_; }
   void publish_main_loop_stall(Duration stall) { main_loop_stall_ = stall; }
 

@@ -24,9 +24,11 @@ class ModelBackend : public ApiBackend {
   void read_uncommitted_state(std::function<void(UncommittedState)> done) override;
   std::shared_ptr<const ClusterState> get_local_state() override;
   LocalView get_local_view() override;
+  std::int64_t read_wall_time_ms() const override { return local_wall_time_ms; }
 
   void mark_rack_unreachable(std::string_view rack);
 
+  std::int64_t local_wall_time_ms = 0;
   ClusterModel model;
   std::set<HostId> presumed_alive_hosts;
   std::function<void(EventList)> publish_events;

@@ -49,6 +49,8 @@ class ApiBackend {
   // Called for every request, so it must cost O(1).
   virtual std::shared_ptr<const ClusterState> get_local_state() = 0;
   virtual LocalView get_local_view() = 0;
+  // This host's own clock, which also advances while the state does not.
+  virtual std::int64_t read_wall_time_ms() const = 0;
   // How long the main loop has not run. It does not block while that loop hangs.
   virtual Duration get_main_loop_stall() const { return {}; }
 };

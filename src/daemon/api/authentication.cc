@@ -29,7 +29,10 @@ Result<cluster_pb::ApiToken> authenticate_request(ApiBackend& backend,
   if (token == state.get_api_tokens().end()) {
     return make_error(ErrorCode::kUnauthenticated, "the token is unknown or was removed");
   }
-  if (token->has_ttl_s() && has_expired(*token, state, backend.get_local_view().cluster_time_ms)) {
+  // After a power loss, the state's times are old until a leader has been elected.
+  if (token->has_ttl_s() &&
+      (has_expired(*token, state, backend.get_local_view().cluster_time_ms) ||
+       (backend.read_wall_time_ms() - token->created_wall_time_ms()) / 1000 >= token->ttl_s())) {
     return make_error(ErrorCode::kUnauthenticated, "token {} has expired", token->name());
   }
   return *token;

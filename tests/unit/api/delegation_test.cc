@@ -125,6 +125,13 @@ TEST_F(ApiDelegationTest, TokenExpires) {
               is_refusal(409, "last admin token that does not expire"));
 }
 
+TEST_F(ApiDelegationTest, TokenExpiresWhileTheClusterIsDown) {
+  api_.token = create_token(R"({"name": "ci", "role": "admin", "ttl_s": 60})");
+  api_.backend.local_wall_time_ms = request_json(api_, "GET /v1/token")["token"]["expiry_time_ms"];
+  EXPECT_THAT(api_.send_request("POST /v1/cluster/accept-bare-majority"),
+              is_refusal(401, "has expired"));
+}
+
 TEST_F(ApiDelegationTest, InvalidTokenIsRefused) {
   for (const char* body :
        {R"({"name": "a", "role": "operator"})", R"({"name": "a", "scope_tags": ["web"]})",

@@ -161,6 +161,7 @@ class RackRefillTest : public testing::TestWithParam<std::uint64_t> {
   static ClusterModel start_cluster_with_empty_rack(bool are_low_priorities_movable) {
     Fleet fleet = generate_fleet({.seed = GetParam(), .hosts_per_rack = 4, .vm_count = 320});
     std::vector<cluster_pb::VmSpec*> vms;
+    vms.reserve(fleet.vms.size());
     for (cluster_pb::VmSpec& vm : fleet.vms) {
       vms.push_back(&vm);
     }
