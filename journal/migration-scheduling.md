@@ -58,4 +58,5 @@ The first rig shaped the loopback's egress, and showed delays of 2 ms at 99% use
 
 ## Upgrades
 
-0.6.0 stores its defaults like an operator's values. Converting each value alone would turn a deliberate 2 × 50 MiB/s into 8 × 50, so all three become automatic only if none was changed.
+0.6.0 stores its defaults like an operator's values. Converting each value alone would turn a deliberate 2 × 50 MiB/s into 8 × 50.
+The first version made all three automatic if none was changed. The test of released data refused that, rightly: an operator may rely on the defaults. So an upgrade keeps them, and one command opts in.

@@ -42,7 +42,7 @@ set(CPACK_DEBIAN_QFENCE_DESCRIPTION
     "high-availability manager for virtual machines
 Restarts the VMs of crashed or cut-off hosts on the surviving hosts, using
 majority leases, watchdog self-fencing and storage fencing.")
-set(CPACK_DEBIAN_QFENCE_PACKAGE_DEPENDS "bpftool, iproute2")
+set(CPACK_DEBIAN_QFENCE_PACKAGE_DEPENDS "bpftool, iproute2, procps")
 set(CPACK_DEBIAN_QFENCE_PACKAGE_SUGGESTS "libvirt-daemon-system, qemu-system-x86, qfence-lab")
 set(CPACK_DEBIAN_QFENCE_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_BINARY_DIR}/conffiles
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/preinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst

@@ -12,11 +12,6 @@ constexpr std::uint32_t kAssumedLinkMbitPerSecond = 10'000;
 // Each migration occupies about one core on both hosts.
 constexpr std::size_t kMaxMigrationSlotCount = 8;
 
-auto get_limits(const cluster_pb::Settings& settings) {
-  return std::tuple(settings.migration_bandwidth_mib_s(), settings.max_migrations_per_host(),
-                    settings.max_migrations_per_cluster());
-}
-
 }  // namespace
 
 double get_link_mib_s(const Host& host) {
@@ -80,15 +75,11 @@ void set_automatic_migration_limits(cluster_pb::Settings& settings) {
   settings.set_max_migrations_per_cluster(kMaxMigrationsPerCluster);
 }
 
-void upgrade_migration_limits(cluster_pb::Settings& settings) {
-  cluster_pb::Settings defaults;
-  set_fixed_migration_limits(defaults);
-  cluster_pb::Settings merged = defaults;
+void keep_fixed_migration_limits(cluster_pb::Settings& settings) {
+  cluster_pb::Settings merged;
+  set_fixed_migration_limits(merged);
   merged.MergeFrom(settings);
-  settings = merged;
-  if (get_limits(merged) == get_limits(defaults)) {
-    set_automatic_migration_limits(settings);
-  }
+  settings = std::move(merged);
 }
 
 }  // namespace qfence

@@ -38,8 +38,8 @@ std::int64_t estimate_migration_ms(const ClusterState& state,
 // The defaults below feature version 3, and from it on.
 void set_fixed_migration_limits(cluster_pb::Settings& settings);
 void set_automatic_migration_limits(cluster_pb::Settings& settings);
-// For settings that were stored below feature version 3. The three limits multiply, so they stay as
-// they are if an operator has changed any of them.
-void upgrade_migration_limits(cluster_pb::Settings& settings);
+// Adds the limits that settings from below feature version 3 lack. An operator may rely on any of
+// them, so none becomes automatic.
+void keep_fixed_migration_limits(cluster_pb::Settings& settings);
 
 }  // namespace qfence

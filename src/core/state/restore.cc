@@ -260,7 +260,7 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
   cluster_pb::Founding merged = founding;
   *merged.mutable_settings() = backup.settings();
   if (!backup.settings().has_failover_delay_ms()) {  // It predates feature version 3.
-    upgrade_migration_limits(*merged.mutable_settings());
+    keep_fixed_migration_limits(*merged.mutable_settings());
   }
   // A backup without this setting is of a cluster that used only the long lease.
   merged.mutable_settings()->set_failover_delay_ms(backup.settings().failover_delay_ms());

@@ -119,13 +119,13 @@ class MigrationLimitUpgradeTest : public ClusterFixture {
   }
 };
 
-TEST_F(MigrationLimitUpgradeTest, FormerDefaultsBecomeAutomatic) {
+TEST_F(MigrationLimitUpgradeTest, KeepsTheFormerDefaults) {
   EXPECT_THAT(get_refusal("update_settings { settings { max_migrations_per_host: 0 } }"),
               HasSubstr("max_migrations_per_host=0"));
-  EXPECT_THAT(upgrade_and_get_limits(), testing::ElementsAre(0, 0, 1024));
+  EXPECT_THAT(upgrade_and_get_limits(), testing::ElementsAre(256, 2, 4));
 }
 
-TEST_F(MigrationLimitUpgradeTest, OneChangedLimitKeepsAllThree) {
+TEST_F(MigrationLimitUpgradeTest, KeepsAChangedLimit) {
   update_settings("migration_bandwidth_mib_s: 50");
   EXPECT_THAT(upgrade_and_get_limits(), testing::ElementsAre(50, 2, 4));
 }

@@ -32,7 +32,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
     discard_inspections_without_nvram(transaction);
   }
   if (reaches_version_3) {
-    upgrade_migration_limits(metadata.settings);
+    keep_fixed_migration_limits(metadata.settings);
   }
   settings.MergeFrom(metadata.settings);
   metadata.settings = std::move(settings);
