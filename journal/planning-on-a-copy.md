@@ -126,3 +126,8 @@ The status never waited for more than 200 ms for its headroom; the 61 s were the
 would hide all of it. It was not built: hosts are fenced in batches and storage fences can fail, so that plan would need a validation of its own.
 
 Dry runs remain the slowest requests, because each settles two copies of the state. With 36,800 queued VMs, that of 100 migrations took 7 s, and that of a rack's drain 4.4 s.
+
+## A plan that is ready when the next fence arrives
+
+A rack in a shortage was fenced in three entries, 50 ms apart. The first one's plan was ready just as the second was appended, and was still valid, because it had kept capacity for the silent hosts' VMs.
+So 354 starts preceded one of a higher priority by 140 ms, which the lab's checker reports as a violation of P3. A small cluster now also discards a ready plan at a fence. A large one keeps it, and can still have that order.

@@ -190,17 +190,17 @@ class MeasuredCluster {
         }
         output = host.node->take_output(now_, 0);
       });
-      apply_output(index, std::move(output));
+      apply_output(index, output);
     }
   }
 
-  void apply_output(std::size_t index, NodeOutput output) {
+  void apply_output(std::size_t index, const NodeOutput& output) {
     MeasuredHost& host = hosts_[index];
     if (output.write) {
       apply_write_batch(host.disk, *output.write);
       host.node->handle_persisted(output.write->sequence, now_);
     }
-    std::vector<PeerMessage> messages = std::move(output.messages);
+    std::vector<PeerMessage> messages = output.messages;
     std::erase_if(messages, [&](const PeerMessage& message) {
       return message.to.get_value() > kHostCount || &host == isolated_host_;
     });

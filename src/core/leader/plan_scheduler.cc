@@ -22,9 +22,11 @@ constexpr std::size_t kPlanWorkBytesPerStart = 256;
 
 void PlanScheduler::handle_fence() {
   is_urgent_ = has_unplanned_fence_ = true;
-  // The plan of an earlier fence continues, or a series of fences would postpone every start.
-  if (result_.task && result_.find_value() == nullptr &&
-      (result_.task->kind != TaskKind::kRecoveryPlan || fits_in_step())) {
+  // A small cluster plans again even if the result is ready, whose starts would otherwise precede
+  // those of this fence's higher priorities. In a large one, the plan of an earlier fence
+  // continues, or a series of fences would postpone every start.
+  if (result_.task && (fits_in_step() || (result_.find_value() == nullptr &&
+                                          result_.task->kind != TaskKind::kRecoveryPlan))) {
     QFENCE_PROBE("plan_abandoned_for_fence");
     result_ = {};
   }
